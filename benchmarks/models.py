@@ -99,7 +99,7 @@ def fit_pooled(design, frame):
     exposure = frame[formula.exposure].to_numpy(float) if formula.exposure else None
     model = sm.GLM(outcomes, sm.add_constant(covariates), family, exposure=exposure)
     fit = model.fit()
-    if design.model.family != "poisson":
+    if design.model.family == "logistic":
         return fit.params, fit.bse
     return fit.params, np.maximum(fit.bse, model.fit(cov_type="HC0").bse)
 
@@ -135,7 +135,7 @@ class ReferenceSums:
         coefficients = np.array([values[name] for name in design.list_coefficient_parameters()])
         limit, is_limited, period_sums = values.get(designs.MEAN_LIMIT), False, []
         residuals, weights, omitted = outcomes, np.ones(len(outcomes)), self._excesses
-        risks = np.exp(np.minimum(features @ coefficients, 50)) if values else None
+        risks = np.exp(np.minimum(features @ coefficients, 50))
         if design.model.family == "logistic":
             means = risks / (1 + risks)
             residuals, weights = residuals - means, means * (1 - means)
@@ -172,8 +172,14 @@ class ReferenceSums:
             period_sums = [np.bincount(periods, column, edges.size) for column in columns]
         residuals = residuals / values.get(designs.RESIDUAL_SCALE, 1)
         weights = weights / values.get(designs.INFORMATION_SCALE, 1)
+        scores = residuals
+        if design.model.family == "linear":
+            scores = outcomes
+            residuals = (residuals - features @ coefficients / values[designs.RESIDUAL_SCALE]).clip(
+                -1, 1
+            )
         tables = {
-            "score": [residuals @ features],
+            "score": [scores @ features],
             "information": features.T * weights @ features,
             "squares": features.T * residuals**2 @ features,
             "patients": [[len(outcomes)]],

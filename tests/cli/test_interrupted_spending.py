@@ -292,9 +292,13 @@ def test_resumed_round_is_shown_as_a_fit_and_paid_once(cli, cluster, rika, monke
     request, profile = approve_request(cluster, **LINEAR), cluster.get_profile_path("rika")
     with monkeypatch.context() as patch, pytest.raises(riverbend.ConflictError):
         error = riverbend.ConflictError("the run was interrupted")
-        fail_calls(patch, lambda call: isinstance(call, hub_calls.GetRunStatus), error)
-        rika.fit_model(request.id)
-    [run] = rika.list_runs(request_id=request.id)
+
+        def interrupt_last_round():
+            fail_calls(patch, lambda call: isinstance(call, hub_calls.GetRunStatus), error)
+
+        rika.fit_model(request.id, on_progress=lambda count, _: count and interrupt_last_round())
+    runs = rika.list_runs(request_id=request.id)
+    [run] = [item for item in runs if item.parameters["_fit_round"] == "2"]
     resumed = cli.read_json("run", "resume", run.id, "--profile", profile)
     assert cli.read_json("model", "fit", request.id, "--profile", profile) == resumed
     assert get_charge(cluster, request) == request.epsilon

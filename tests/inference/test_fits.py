@@ -269,6 +269,20 @@ def test_model_whose_patients_have_several_rows_has_no_estimate(cluster, rika):
         rika.resubmit_request(request.id)
 
 
+def test_linear_model_with_one_round_is_resubmitted_with_two(cluster, rika):
+    model = {"family": "linear", "formula": "pressure ~ age"}
+    request = approve_request(cluster, rika, sql=COHORT_SQL, model=model)
+    assert rika.resubmit_request(request.id).id == request.id
+    draft = request.document.draft
+    statistic = replace(draft.statistic, model=replace(draft.statistic.model, round_count=1))
+    parameters = statistic.own_parameters | build_design(statistic).build_parameter_domains()
+    draft = replace(draft, statistic=replace(statistic, version=4, parameters=parameters))
+    requests = [mock.Mock(document=replace(request.document, draft=draft)), request]
+    with mock.patch.object(AsyncClient, "get_request", side_effect=requests) as get_request:
+        rika.resubmit_request(request.id)
+    assert get_request.call_args.args == (request.id,)
+
+
 def test_gaussian_fit_and_audit(create_cluster, cli, tmp_path):  # noqa: F811
     cluster = create_cluster(hospital_count=1, row_counts=[20_000])
     with connect_data_owner(cluster, "hospital-01") as owner, cluster.connect("rika") as rika:

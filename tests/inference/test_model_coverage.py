@@ -68,6 +68,23 @@ def test_poisson_variance_follows_the_dispersion_of_each_group(random):
     assert estimate.covariance[1, 1] == pytest.approx(expected, 0.02)
 
 
+@pytest.mark.parametrize(
+    ("noise", "epsilon", "copy_count"),
+    [("laplace", HUGE_EPSILON, 1), ("laplace", 1, 200), ("gaussian", 0.3, 50)],
+)
+def test_linear_variance_follows_the_variance_of_each_group(random, noise, epsilon, copy_count):
+    exposed = random.random(SIZE) < 0.1
+    amount = (random.gamma(1.2, 4000, SIZE) * 2.5**exposed).clip(0, 50_000)
+    columns = {"amount": amount, "exposed": exposed}
+    fields = {"noise": noise, "bounds": {"amount": [0, 50_000]}}
+    arguments = columns, copy_count, 20, epsilon
+    estimates, _ = repeat_fit("linear", "amount ~ exposed", *arguments, **fields)
+    variances = [(item.covariance - item.noise_covariance)[1, 1] for item in estimates]
+    expected = sum(part.var() / part.size for part in (amount[exposed], amount[~exposed]))
+    assert len(variances) == 20
+    assert np.median(variances) == pytest.approx(expected / copy_count, 0.1)
+
+
 @pytest.fixture(scope="module")
 def weak_linear_fits():
     random = np.random.default_rng(7)
@@ -76,12 +93,12 @@ def weak_linear_fits():
     columns = {"marker": marker, "amount": amount, "exposed": random.random(SIZE) < 0.5}
     fields = {"noise": "gaussian", "bounds": {"marker": [0, 25], "amount": [0, 300]}}
     formula = "amount ~ marker + exposed"
-    return repeat_fit("linear", formula, columns, 2, 400, 0.1476, **fields)
+    return repeat_fit("linear", formula, columns, 2, 1500, 0.1476, **fields)
 
 
 def test_linear_model_whose_information_is_near_its_noise(weak_linear_fits):
     estimates, expected = weak_linear_fits
-    assert len(estimates) >= 30 and measure_least_coverage(estimates, expected) >= 0.9
+    assert len(estimates) >= 110 and measure_least_coverage(estimates, expected) >= 0.9
 
 
 def measure_bias(estimates, expected):

@@ -307,7 +307,7 @@ def test_check_states_a_cohort_size_that_suffices(read_frame):
     summary, size = " ".join(check.summary), check.cohort_size
     assert "how the odds of admitted depend on age, female, diabetes, usage (low, mid" in summary
     assert "_fit_" not in summary and "min(age) [step 2] >= 20" in summary
-    assert size.unit == "events" and not check.errors
+    assert size.unit == "patients with the rarer outcome" and not check.errors
     statistic, plan = compile_model(
         "logistic", "admitted ~ age + female + diabetes + infection + hypertension"
     )
@@ -322,6 +322,19 @@ def test_check_states_a_cohort_size_that_suffices(read_frame):
 
     assert count_estimates(size.minimum) >= 15
     assert count_estimates(size.minimum / 10) <= 2
+
+
+@pytest.mark.parametrize("risk", [0.5, 0.95])
+def test_stated_cohort_size_suffices_for_a_common_outcome(risk):
+    request = REQUEST | {"model": {"family": "logistic", "formula": "admitted ~ age + female"}}
+    size = check_draft(load_request_draft(request), load_default_schema()).cohort_size
+    share = min(risk, 1 - risk) if "rarer outcome" in size.describe_need() else risk
+    random, count = np.random.default_rng(0), round(size.minimum / share)
+    frame = pandas.DataFrame({"age": random.integers(20, 100, count)})
+    frame = frame.assign(female=random.random(count) < 0.3, admitted=random.random(count) < risk)
+    statistic, plan = compile_model("logistic", "admitted ~ age + female", bounds=REQUEST["bounds"])
+    sums = ReferenceSums(build_design(statistic), frame)
+    assert sum(not run_fit(statistic, plan, sums, 1, 12, seed).failure for seed in range(40)) > 20
 
 
 def test_dry_run_fits_the_model():
@@ -421,11 +434,31 @@ def test_stored_poisson_round_of_an_earlier_release_is_read():
     assert "assumes one dispersion" in table.notices[0] and "sandwich" not in table.method
 
 
-def test_largest_poisson_model_compiles():
+def test_linear_model_of_an_earlier_release_is_read_but_needs_revision():
+    """The totals are those of 1,000 patients in two equal groups, half of each with the outcome."""
+    statistic, plan = compile_model("linear", "admitted ~ female")
+    statistic = replace(statistic, version=4, model=replace(statistic.model, round_count=1))
+    design = build_design(statistic)
+    statistic = replace(statistic, parameters=design.build_parameter_domains())
+    totals = np.multiply([0, 0, 1000, 0, 1000, 0, 1000, 0, 0], TERM_UNITS)
+    estimate = estimate_model(design, [build_round(design, {}, totals, [0] * 9, [])])
+    table = tabulate_coefficients(statistic.model, estimate, [])
+    assert table.rows[1]["standard_error"] == pytest.approx((1 / 998) ** 0.5, 1e-3)
+    assert "assumes one dispersion" in table.notices[0] and "sandwich" not in table.method
+    compile_plan = functools.partial(compile_statistic, statistic, load_default_schema())
+    with pytest.raises(NeedsRevisionError, match="no longer run"):
+        compile_approved_plan(statistic, plan.release, plan.columns_read, compile_plan)
+    draft = replace(load_request_draft(REQUEST), statistic=statistic)
+    revised = load_request_draft(parse_request_text(format_revised_request(draft)))
+    assert build_design(complete_draft(revised, load_default_schema()).statistic).has_sandwich
+
+
+@pytest.mark.parametrize("family", ["linear", "poisson"])
+def test_largest_model_with_a_sandwich_compiles(family):
     names = [f"x{index}" for index in range(MAX_COEFFICIENT_COUNT)]
     items = ", ".join(f"(age + days) % {index + 3} AS {name}" for index, name in enumerate(names))
     sql = f"SELECT emergencies, {items} FROM ({COHORT_SQL})"
-    _, plan = compile_model("poisson", f"emergencies ~ {' + '.join(names)}", sql)
+    _, plan = compile_model(family, f"emergencies ~ {' + '.join(names)}", sql)
     validate_release(plan.release)
 
 

@@ -222,6 +222,9 @@ class ResearcherClient(RunSender):
         for schema in schemas.values():
             check_model_rows(draft.statistic, schema)
         draft = replace(draft, statistic=replace(draft.statistic, version=STATISTIC_VERSION))
+        if (model := draft.statistic.model) and model.family == "linear":
+            # That of Riverbend 0.4 lacks the second round and its parameters.
+            draft = complete_draft(draft, schemas[draft.datasets[0]])
         request = await self._submit_draft(draft, schemas)
         if request.state in ("rejected", "withdrawn"):
             raise ConflictError(

@@ -11,7 +11,7 @@ from riverbend.model.formula import Model
 
 RATIO_NAMES = {"logistic": "Odds ratio", "poisson": "Rate ratio", "cox": "Hazard ratio"}
 _METHODS = {
-    "linear": "linear model {} was fitted by least squares",
+    "linear": "linear model {} was fitted by least squares, with sandwich variances",
     "logistic": "logistic model {} was fitted by maximum likelihood",
     "poisson": "Poisson model {} was fitted by maximum likelihood, with sandwich variances",
     "cox": "Cox model {} was fitted by maximum likelihood, with a baseline hazard that is constant "
@@ -54,10 +54,11 @@ def tabulate_coefficients(
     description = _METHODS[model.family].format(model.formula)
     if estimate.has_one_dispersion:
         description = description.replace("sandwich variances", "one dispersion for all patients")
+        bias = "It can also be biased if sql caps the count. " * (model.family == "poisson")
         failures.append(
             "This fit of Riverbend 0.4 assumes one dispersion for all patients, and its intervals "
-            "are too narrow for a term whose patients vary more. It can also be biased if sql caps "
-            "the count. Fit it again after `riverbend request resubmit`."
+            f"are too narrow for a term whose patients vary more. {bias}"
+            "Fit it again after `riverbend request resubmit`."
         )
     method = f"The {description}. {INTERVAL_NOTE}"
     return Estimates("Coefficients", method, ["term"], rows, [*failures, *counts, *notices])

@@ -14,6 +14,11 @@ from riverbend.inference.estimates import Z_95, compute_p_value
 # A divisor must be this many deviations of its noise for the delta method to hold.
 MIN_DIVISOR_DEVIATIONS = 4
 _MAX_Z_SCORE = 38
+# An interval allows for a divisor up to this many deviations below the threshold that it has
+# passed. A smaller one passes in under 1% of the runs.
+_MAX_SHORTFALL = 2.36
+# A divisor this many deviations above its threshold passes it with certainty.
+_CERTAIN_EXCESS = 6
 
 
 class Interval(NamedTuple):
@@ -28,16 +33,54 @@ class Interval(NamedTuple):
         return {k: None if math.isnan(v) else float(v * factor) for k, v in self._asdict().items()}
 
 
+def bound_selected_divisor(observed: float, threshold: float, z: float) -> float:
+    """Return the lower limit of a divisor, given that it was observed above `threshold`.
+
+    All three are in deviations of its noise. A small divisor passes only if noise has inflated it.
+    """
+
+    def compute_tail(value: float) -> float:
+        return math.erfc(value / math.sqrt(2)) / 2
+
+    low, high = threshold - _MAX_SHORTFALL, observed - z
+    if not low < high < threshold + _CERTAIN_EXCESS:
+        return high
+    for _ in range(40):
+        middle = (low + high) / 2
+        is_low = compute_tail(observed - middle) < compute_tail(z) * compute_tail(
+            threshold - middle
+        )
+        low, high = (middle, high) if is_low else (low, middle)
+    return low
+
+
+def compute_divisor_margin(divisor: Noised, threshold: float, z: float) -> float:
+    """Return by how much the true divisor can be less, given that it is above `threshold`."""
+    if not (deviation := math.sqrt(divisor.variance)):
+        return 0.0
+    observed = divisor.value / deviation
+    return (observed - bound_selected_divisor(observed, threshold, z)) * deviation
+
+
 def _invert_score_test(
     events: Noised, total: Noised, z: float, maximum: float, unit: float = 1
 ) -> Interval:
     """Return all r for which events - r * total is within z deviations of 0.
 
     Its sampling variance is unit * r * total * (1 - r / maximum). Without noise this is Wilson's
-    interval, and without sampling error it is Fieller's.
+    interval, and without sampling error it is Fieller's. The upper limit also allows for the noise
+    without which `total` would have been hidden.
     """
     if total.value <= Z_95 * math.sqrt(total.variance):
         return Interval(math.nan, 0, maximum)
+    selected = Noised(total.value, (compute_divisor_margin(total, Z_95, z) / z) ** 2)
+    high = _solve_score_test(events, selected, z, maximum, unit).high
+    return _solve_score_test(events, total, z, maximum, unit)._replace(high=high)
+
+
+def _solve_score_test(
+    events: Noised, total: Noised, z: float, maximum: float, unit: float
+) -> Interval:
     count, size = min(max(events.value, 0), maximum * total.value), total.value
     square = size**2 + z**2 * (unit * size / maximum - total.variance)
     if square <= 0:
@@ -65,15 +108,22 @@ def bound_rate(events: Noised, person_time: Noised, z: float) -> Interval:
 
 def bound_weighted_rate(strata: Sequence[tuple[float, Noised, Noised]], z: float) -> Interval:
     """Return the sum over strata of a weight times the rate of its events in its person-time."""
-    rate = noise = sampling = total = 0.0
+    rate = noise = upper_noise = sampling = total = 0.0
     for weight, events, time in strata:
         if time.value <= MIN_DIVISOR_DEVIATIONS * math.sqrt(time.variance):
             return Interval(math.nan, 0, math.inf)
         factor, count = weight / time.value, max(events.value, 0.5)
         rate += factor * events.value / (1 + time.variance / time.value**2)
         noise += factor**2 * (events.variance + (count / time.value) ** 2 * time.variance)
+        margin = compute_divisor_margin(time, MIN_DIVISOR_DEVIATIONS, z)
+        increase = count * margin / (time.value - margin) if margin < time.value else math.inf
+        upper_noise += factor**2 * (events.variance + (increase / z) ** 2)
         sampling, total = sampling + factor**2 * count, total + factor * count
-    return _invert_score_test(Noised(rate, noise), Noised(1, 0), z, math.inf, sampling / total)
+    lower, upper = (
+        _solve_score_test(Noised(rate, variance), Noised(1, 0), z, math.inf, sampling / total)
+        for variance in (noise, upper_noise)
+    )
+    return lower._replace(high=upper.high)
 
 
 def bound_mean(mean: Noised, deviation: Noised, total: Noised, z: float) -> Interval:

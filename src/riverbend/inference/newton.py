@@ -43,6 +43,8 @@ _SHRINKAGE = 2
 
 def plan_round(design: Design, rounds: Sequence[Round]) -> dict[str, str]:
     """Return the numeric parameters of the round that follows `rounds`."""
+    if design.model.family == "linear":
+        return _format_parameters(design, _plan_linear_round(design, rounds))
     max_outcome = design.get_range(design.formula.outcome)[1]
     coefficients: Array = np.zeros(design.feature_count)
     mean_limit, baseline = max_outcome, None
@@ -75,6 +77,21 @@ def plan_round(design: Design, rounds: Sequence[Round]) -> dict[str, str]:
     for name, hazard in ((INFORMATION_SCALE, increments.sum()), (PERIOD_SCALE, increments.max())):
         values[name] = np.clip(max_variance * hazard, _MIN_SCALE, mean_limit)
     values |= {RESIDUAL_SCALE: max(max_outcome, values[INFORMATION_SCALE]), MEAN_LIMIT: mean_limit}
+    return _format_parameters(design, values)
+
+
+def _plan_linear_round(design: Design, rounds: Sequence[Round]) -> dict[str, float]:
+    """Return the coefficients so far, and the largest residual, up to the outcome's range of 2."""
+    coefficients: Array = np.zeros(design.feature_count)
+    if rounds:
+        pooled = PooledRounds(design, rounds)
+        information = pooled.estimate_information(1.5 * math.sqrt(design.feature_count))
+        coefficients = compute_shrunk_step(pooled, information)
+    values = dict(zip(design.list_coefficient_parameters(), coefficients, strict=False))
+    return values | {RESIDUAL_SCALE: min(1 + np.abs(coefficients).sum(), 2)}
+
+
+def _format_parameters(design: Design, values: dict[str, float]) -> dict[str, str]:
     limit = MAX_PARAMETER_MAGNITUDE
     names = design.list_numeric_parameters()
     return {name: f"{np.clip(values[name], -limit, limit):.9f}" for name in names}

@@ -105,8 +105,8 @@ def estimate_model(design: Design, rounds: Sequence[Round]) -> ModelEstimate:
             "patients or events for this epsilon, or those terms are rare, constant or collinear, "
             "or their bounds are much wider than their values",
         )
-    dispersion = estimate_dispersion(pooled, step)
-    sampling = estimate_sampling_covariance(pooled, information, dispersion)
+    dispersion = estimate_dispersion(pooled, information, step)
+    sampling = estimate_sampling_covariance(pooled, information, dispersion, transform)
     score_noise = inverse @ pooled.score_covariance @ inverse
     noise = score_noise + inverse @ pooled.compute_step_covariance(step) @ inverse
     factors = compute_fieller_factors(
@@ -231,5 +231,8 @@ def estimate_cohort_size(design: Design, noise_variances: Sequence[Sequence[floa
         / (_ASSUMED_VARIANCE if family == "linear" else 1)
     )
     sizes = np.maximum.accumulate([10 * len(design.covariates), minimum, recommended])[1:]
-    unit = "patients" if family == "linear" else "events"
+    # A logistic model's information is n p (1 - p), whichever outcome is the event.
+    unit = {"linear": "patients", "logistic": "patients with the rarer outcome"}.get(
+        family, "events"
+    )
     return CohortSize(unit, *(int(float(f"{size:.2g}")) for size in sizes))

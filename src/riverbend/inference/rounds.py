@@ -49,6 +49,9 @@ class Round:
     # A Cox model's baseline. Its scores in `sums` no longer depend on it.
     baseline: Baseline | None
     profile: Profile | None
+    # The coefficients whose residuals the sums "squares" have. Only a linear model's differ from
+    # `coefficients`, which are 0 there.
+    residual_coefficients: Array
 
 
 def list_noise_variances(release: ReleaseSpec, epsilon: int, hospital_count: int) -> list[float]:
@@ -69,13 +72,16 @@ def build_round(
     values = {name: float(str(parameters[name])) for name in design.list_numeric_parameters()}
     scales = {kind: values.get(name, 1) for kind, name in _SCALE_PARAMETERS.items()}
     scales["squares"] = scales["score"] ** 2
+    if is_linear := design.model.family == "linear":
+        scales["score"] = 1
     scales["trend"] = max(scales["last_mean"], 1)
     items, count = [*design.sums, *design.period_sums], len(design.sums)
     units = np.array([scales.get(item.kind, 1) / TERM_UNITS for item in items])
     variances = (np.array(noise_variances[: len(items)], float) + _ROUNDING_VARIANCE) * units**2
     sums = np.array(totals[:count], float) * units[:count]
     coefficients = [values[name] for name in design.list_coefficient_parameters()]
-    position = np.array(coefficients or [0.0] * design.feature_count)
+    sent_coefficients = np.array(coefficients or [0.0] * design.feature_count)
+    position = np.zeros(design.feature_count) if is_linear else sent_coefficients
     baseline = profile = None
     if design.period_sums:
         baseline = decode_baseline(design, values)
@@ -94,7 +100,8 @@ def build_round(
         sums[1 : design.feature_count] -= profile.score_offsets
         variances[1 : design.feature_count] += profile.score_variances
     mean_limit = values.get(MEAN_LIMIT, np.inf)
-    return Round(position, mean_limit, data_version, sums, variances[:count], baseline, profile)
+    arguments = sums, variances[:count], baseline, profile, sent_coefficients
+    return Round(position, mean_limit, data_version, *arguments)
 
 
 def build_information_basis(design: Design, matrix_kind: SumKind = "information") -> Array:
@@ -141,6 +148,8 @@ class PooledRounds:
         for item, distance in zip(rounds, distances, strict=True):
             sizes = np.where(is_square, item.sums[is_square].max(initial=total), total)
             errors.append((sizes / 2) ** 2 * distance)
+            if design.model.family == "linear" and item is not self.last:
+                errors[-1][is_square] = np.inf
         weights = 1 / np.array([item.variances + e for item, e in zip(rounds, errors, strict=True)])
         self.variances = 1 / weights.sum(0)
         self.sums = (weights * [item.sums for item in rounds]).sum(0) * self.variances

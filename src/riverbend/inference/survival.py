@@ -23,7 +23,12 @@ from riverbend.inference.cells import (
 )
 from riverbend.inference.estimates import INTERVAL_NOTE, Z_95, Estimates
 from riverbend.inference.follow_up import check_follow_up
-from riverbend.inference.intervals import MIN_DIVISOR_DEVIATIONS, Interval, bound_proportion
+from riverbend.inference.intervals import (
+    MIN_DIVISOR_DEVIATIONS,
+    Interval,
+    bound_proportion,
+    compute_divisor_margin,
+)
 from riverbend.inference.periods import Array
 from riverbend.system.errors import InvalidRequestError
 
@@ -103,22 +108,40 @@ def _estimate_curve(table: _LifeTable) -> list[Interval]:
     slopes = 1 / (at_risk * np.maximum(1 - hazards, 1 / (at_risk + 1)))
     exit_slopes = np.cumsum(hazards * slopes)
     exit_variances = table.exit_variances[:count]
-    noise = np.cumsum(table.event_variances[:count] * slopes**2 + exit_variances * exit_slopes**2)
-    noise += (risk_variances - exit_variances) * exit_slopes**2
-    noise *= np.cumprod(1 / (at_risk * slopes)) ** 2
+
+    def compute_noise(risk_slopes: Array) -> Array:
+        terms = table.event_variances[:count] * slopes**2 + exit_variances * risk_slopes**2
+        variances: Array = terms.cumsum() + (risk_variances - exit_variances) * risk_slopes**2
+        return variances * np.cumprod(1 / (at_risk * slopes)) ** 2
+
+    noise = compute_noise(exit_slopes)
+    # A number at risk that is barely usable can be inflated, which hides part of the hazard. The
+    # lower limits take the slope of the secant to the least number that it can be.
+    factors = list(map(_compute_secant_factor, map(Noised, at_risk, risk_variances)))
+    lower_noise = np.maximum(compute_noise(np.cumsum(hazards * slopes * factors)), noise)
     estimates = fit_monotonic(survival, noise, is_increasing=False).clip(0, 1)
     # The size of an uncensored sample that has Greenwood's variance. It cannot exceed the cohort,
     # nor fall below the number at risk.
     with np.errstate(all="ignore"):
         sizes = np.fmin(np.fmax((1 - survival) / survival / exit_slopes, at_risk), at_risk[:1])
-    limits = [
-        bound_proportion(Noised(share * size, variance * size**2), Noised(size, 0), Z_95)[1:]
-        for share, variance, size in zip(survival, noise, sizes, strict=True)
-    ]
-    lows, highs = (
-        fit_monotonic(ends, noise, is_increasing=False) for ends in np.reshape(limits, (count, 2)).T
-    )
+
+    def compute_limits(variances: Array, end: str) -> Array:
+        intervals = (
+            bound_proportion(Noised(share * size, variance * size**2), Noised(size, 0), Z_95)
+            for share, variance, size in zip(survival, variances, sizes, strict=True)
+        )
+        limits = np.array([getattr(interval, end) for interval in intervals])
+        return fit_monotonic(limits, noise, is_increasing=False)
+
+    lows, highs = compute_limits(lower_noise, "low"), compute_limits(noise, "high")
     return list(map(Interval, estimates, np.minimum(lows, estimates), np.maximum(highs, estimates)))
+
+
+def _compute_secant_factor(at_risk: Noised) -> float:
+    """Return the rise of 1 / at_risk at its lower limit, over that of the delta method."""
+    if not (margin := compute_divisor_margin(at_risk, MIN_DIVISOR_DEVIATIONS, Z_95)):
+        return 1.0
+    return margin / (1 - margin / at_risk.value) / (Z_95 * math.sqrt(at_risk.variance))
 
 
 def compute_log_rank(

@@ -1,23 +1,20 @@
 """The sampling variance of a fit, and what an uncertain information matrix adds to it."""
 
 import math
-from statistics import NormalDist
 
 import numpy as np
 
 from riverbend.inference.estimates import Z_95
+from riverbend.inference.intervals import bound_selected_divisor
 from riverbend.inference.periods import Array
 from riverbend.inference.rounds import PooledRounds, build_information_basis
 from riverbend.model.design import Sum
 
 # A fit has converged if noise leaves each coefficient's variance this relative error at most.
 MAX_INFORMATION_ERROR = 0.35
-# The least information that an interval allows for, in deviations of its noise. A cohort with less
-# passes the test of MAX_INFORMATION_ERROR in under 1% of its fits.
-_MIN_INFORMATION = 0.5
 
 
-def estimate_dispersion(pooled: PooledRounds, step: Array) -> float:
+def estimate_dispersion(pooled: PooledRounds, information: Array, step: Array) -> float:
     """Return the residuals' variance over the one that the information matrix assumes."""
     family = pooled.design.model.family
     if family not in ("linear", "poisson"):
@@ -26,46 +23,58 @@ def estimate_dispersion(pooled: PooledRounds, step: Array) -> float:
     total = max(pooled.get_sum(Sum("information")), 1)
     if family == "poisson":
         return 1 + math.sqrt(max(max(squares - total, 0) ** 2 - deviation**2, 0)) / total
-    squares = max(squares - float(step @ pooled.score), deviation)
+    remainder = step - pooled.last.residual_coefficients
+    squares = max(squares - float(remainder @ information @ remainder), deviation)
     return float(squares / max(total - step.size, 1))
 
 
 def estimate_sampling_covariance(
-    pooled: PooledRounds, information: Array, dispersion: float
+    pooled: PooledRounds, information: Array, dispersion: float, transform: Array
 ) -> Array:
     """Return the covariance of the features' coefficients without noise.
 
-    A Poisson model has the sandwich estimate, since its dispersion can differ between patients.
-    Each variance is shrunk toward that of one dispersion as far as noise explains the difference.
-    No direction has less than the Poisson variance, which few events would otherwise give it.
+    Linear and Poisson models have the sandwich estimate, since the dispersion can differ between
+    patients. A Poisson model's variances are shrunk toward those of one dispersion as far as noise
+    explains the difference, and no direction has less than the Poisson variance, which few events
+    would otherwise give it. `transform` gives the terms' coefficients from the features'.
     """
     inverse = np.linalg.inv(information)
     if not pooled.design.has_sandwich:
         return dispersion * inverse
     basis = inverse @ build_information_basis(pooled.design, "squares") @ inverse
-    differences = np.tensordot(pooled.sums, basis, 1) - dispersion * inverse
+    sandwich = np.tensordot(pooled.sums, basis, 1)
+    if pooled.design.model.family == "linear":
+        # The residuals are those of the first round's coefficients, whose error adds to them.
+        sandwich -= (pooled.get_sum(Sum("squares")) / information[0, 0] - dispersion) * inverse
+        covariance = _raise_dispersions(sandwich, information, dispersion)
+        # That matrix gives the correlations. A term's variance is at least that of one dispersion,
+        # which few patients cannot refute, and at least the deviation of the noise that can hide it.
+        noise = pooled.variances @ _compute_term_variances(basis, transform) ** 2
+        candidates = _compute_term_variances(np.stack([sandwich, dispersion * inverse]), transform)
+        variances = np.maximum(candidates.max(0), np.sqrt(noise))
+        factors = np.sqrt(variances / _compute_term_variances(covariance, transform))
+        scaling = np.linalg.solve(transform, factors[:, None] * transform)
+        scaled: Array = scaling @ covariance @ scaling.T
+        return scaled
     noise = pooled.variances @ np.diagonal(basis, axis1=1, axis2=2) ** 2
+    differences = sandwich - dispersion * inverse
     gains = np.sqrt(1 - noise / np.maximum(np.diag(differences) ** 2, noise))
-    root = np.linalg.cholesky(information)
     covariance = dispersion * inverse + differences * np.outer(gains, gains)
+    return _raise_dispersions(covariance, information, 1)
+
+
+def _compute_term_variances(covariances: Array, transform: Array) -> Array:
+    """Return the terms' variances for each covariance matrix of the features' coefficients."""
+    return np.diagonal(transform @ covariances @ transform.T, axis1=-2, axis2=-1)
+
+
+def _raise_dispersions(covariance: Array, information: Array, minimum: float) -> Array:
+    """Return `covariance` with at least `minimum` times the model's variance in each direction."""
+    root = np.linalg.cholesky(information)
     eigenvalues, eigenvectors = np.linalg.eigh(root.T @ covariance @ root)
     factor = np.linalg.solve(root.T, eigenvectors)
-    result: Array = factor * np.maximum(eigenvalues, 1) @ factor.T
+    result: Array = factor * np.maximum(eigenvalues, minimum) @ factor.T
     return result
-
-
-def _bound_information(observed: float) -> float:
-    """Return the lower 95% limit of an information, given that it has passed the test.
-
-    Both are in deviations of its noise. A weak cohort passes only if noise has inflated it.
-    """
-    compute_share, threshold = NormalDist().cdf, 1 / MAX_INFORMATION_ERROR
-    low, high = _MIN_INFORMATION, observed
-    for _ in range(50):
-        middle = (low + high) / 2
-        is_low = compute_share(middle - observed) < 0.025 * compute_share(middle - threshold)
-        low, high = (middle, high) if is_low else (low, middle)
-    return low
 
 
 def compute_fieller_factors(
@@ -78,7 +87,8 @@ def compute_fieller_factors(
     the delta method, and `noise` is the part of them that the score's noise causes.
     """
     errors = np.clip(uncertainties, 1e-6, MAX_INFORMATION_ERROR)
-    shares = 1 - errors * [_bound_information(1 / error) for error in errors]
+    threshold = 1 / MAX_INFORMATION_ERROR
+    shares = 1 - errors * [bound_selected_divisor(1 / error, threshold, Z_95) for error in errors]
     squared_margins = Z_95**2 * np.maximum(variances - (errors * step) ** 2, noise)
     roots = np.sqrt((shares * step) ** 2 + (1 - shares**2) * squared_margins)
     margins = (shares**2 * np.abs(step) + roots) / (1 - shares**2)

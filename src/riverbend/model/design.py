@@ -80,6 +80,10 @@ _SHARES: dict[tuple[SumKind, int], int] = {
     **{(kind, 0): 50 for kind in get_args(CountKind)},
     ("limited", 0): 300,
 }
+# A linear model's residuals are small against their bound, so their squares need more.
+_LINEAR_SHARES = _SHARES | {("squares", 0): 500, ("squares", 1): 800, ("squares", 2): 420}
+# A linear model's first round only predicts the outcome, for the second round's residuals.
+LINEAR_ROUND_SHARES = (1, 9)
 
 
 class Covariate(NamedTuple):
@@ -111,7 +115,7 @@ class Design:
     formula: Formula
     bounds: dict[str, Bounds]
     levels: dict[str, list[Scalar]]
-    # Whether it is a Poisson model of Riverbend 0.4, whose stored rounds have fewer sums.
+    # Whether it is a linear or Poisson model of Riverbend 0.4, whose rounds have fewer sums.
     is_outdated: bool = False
 
     @cached_property
@@ -136,7 +140,7 @@ class Design:
     @property
     def has_sandwich(self) -> bool:
         """Whether a round releases the squared residuals times each product of two features."""
-        return self.model.family == "poisson" and not self.is_outdated
+        return self.model.family in ("linear", "poisson") and not self.is_outdated
 
     @cached_property
     def sums(self) -> list[Sum]:
@@ -175,8 +179,8 @@ class Design:
         return float(self.bounds[column].low), float(self.bounds[column].high)
 
     def list_coefficient_parameters(self) -> list[str]:
-        """Return the parameter for each feature's coefficient. A linear model needs none."""
-        count = self.feature_count * (self.model.family != "linear")
+        """Return the parameter for each feature's coefficient."""
+        count = self.feature_count * (self.model.family != "linear" or self.has_sandwich)
         return [f"{FIT_PREFIX}coefficient_{index}" for index in range(count)]
 
     def list_period_parameters(self, field: str) -> list[str]:
@@ -188,6 +192,7 @@ class Design:
         """Return the parameters that the SQL of a round reads, beside those of the request."""
         scales = [INFORMATION_SCALE, RESIDUAL_SCALE, MEAN_LIMIT, PERIOD_SCALE, TIME_STEP]
         del scales[{"linear": 0, "logistic": 1, "poisson": 3, "cox": 5}[self.model.family] :]
+        scales += [RESIDUAL_SCALE] * (self.model.family == "linear" and self.has_sandwich)
         periods = itertools.chain(*map(self.list_period_parameters, PERIOD_FIELDS))
         return [*self.list_coefficient_parameters(), *periods, *scales]
 
@@ -220,18 +225,22 @@ class CohortSize:
         )
 
 
-def compute_weights(sums: list[Sum]) -> list[int]:
+def compute_weights(design: Design, sums: list[Sum]) -> list[int]:
     """Return the share of a round's cost for each of a design's sums, or of its period_sums."""
     groups = [(kind, (first > 0) + (second > 0)) for kind, first, second in sums]
     sizes = Counter(groups)
-    return [_SHARES[group] // sizes[group] for group in groups]
+    shares = _LINEAR_SHARES if design.model.family == "linear" else _SHARES
+    return [shares[group] // sizes[group] for group in groups]
 
 
 def validate_model(model: Model) -> Formula:
     """Check the limits that need no schema, and return the parsed formula."""
     formula = parse_formula(model)
     check_distinct((name.lower() for name in formula.list_columns()), "model.formula")
-    limits = (1, 1) if model.family == "linear" else (MAX_ROUND_COUNT, MIN_ROUND_COUNT)
+    limits = MAX_ROUND_COUNT, MIN_ROUND_COUNT
+    if model.family == "linear":
+        # Drafts and requests of 0.4 have one round. Completing a draft sets the number.
+        limits = len(LINEAR_ROUND_SHARES), 1
     check_count(model.round_count, f"rounds of a {model.family} model", *limits)
     if not set(model.binary_columns) <= set(formula.terms):
         raise InvalidRequestError("the model has a binary column that is not in its formula")
@@ -261,6 +270,7 @@ def build_design(statistic: Statistic) -> Design:
     for name, values in levels.items():
         check_count(len(values), f"the number of levels of {name}", MAX_COEFFICIENT_COUNT + 1, 2)
     is_outdated = model.family == "poisson" and statistic.version == 4
+    is_outdated |= model.family == "linear" and model.round_count == 1
     design = Design(model, formula, statistic.bounds, levels, is_outdated)
     check_count(len(design.covariates), "the number of coefficients", MAX_COEFFICIENT_COUNT)
     _check_response(design)
@@ -292,7 +302,8 @@ def split_epsilon(statistic: Statistic, epsilon: int) -> list[int]:
     """
     if not statistic.model or (count := statistic.model.round_count) == 1:
         return [epsilon]
-    shares = [*[1] * (count - 2), 2, count]
+    is_linear = statistic.model.family == "linear"
+    shares = LINEAR_ROUND_SHARES if is_linear else (*[1] * (count - 2), 2, count)
     if statistic.noise == "gaussian":
         return [math.isqrt(epsilon**2 * share // sum(shares)) for share in shares]
     return [epsilon * share // sum(shares) for share in shares]

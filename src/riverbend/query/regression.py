@@ -18,6 +18,7 @@ from riverbend.model.design import (
     FIT_ROUND,
     INFORMATION_SCALE,
     LAST_PERIOD,
+    LINEAR_ROUND_SHARES,
     MEAN_LIMIT,
     PERIOD_FIELDS,
     PERIOD_SCALE,
@@ -104,6 +105,7 @@ def declare_columns(
     has_whole_times = time is not None and (
         time.type.kind == "integer" or (time.type.kind == "double" and time.domain.is_integral)
     )
+    is_linear = statistic.model.family == "linear"
     statistic = replace(
         statistic,
         bounds=dict(sorted(bounds.items())),
@@ -111,6 +113,7 @@ def declare_columns(
         max_rows_per_patient=1,
         model=replace(
             statistic.model,
+            round_count=len(LINEAR_ROUND_SHARES) if is_linear else statistic.model.round_count,
             binary_columns=tuple(binary_columns),
             has_whole_times=has_whole_times or UNSET,
         ),
@@ -179,7 +182,7 @@ def lower_statistic(statistic: Statistic) -> tuple[Statistic, exp.Expr]:
         return statistic, parse_sql(statistic.sql)
     design = build_design(statistic)
     if design.is_outdated:
-        raise InvalidRequestError("Poisson models of Riverbend 0.4 no longer run")
+        raise InvalidRequestError("linear and Poisson models of Riverbend 0.4 no longer run")
     if (time := design.formula.time) and design.bounds[time].low % 1:
         # Only a request of 0.4 has such a bound, since declare_columns rounds it down.
         raise InvalidRequestError(f"bounds.{time} must start at a whole number; submit its file")
@@ -202,7 +205,7 @@ def assign_weights(aggregation: Aggregation, statistic: Statistic) -> Aggregatio
     if not statistic.model:
         return aggregation
     table, design = aggregation.table, build_design(statistic)
-    weights = compute_weights(design.period_sums if table.keys else design.sums)
+    weights = compute_weights(design, design.period_sums if table.keys else design.sums)
     if len(table.components) != len(weights):
         raise InvalidRequestError("model.formula has a constant or repeated column; remove it")
     components = (
@@ -308,13 +311,16 @@ def _select_residuals(design: Design) -> list[dict[str, str]]:
     `omitted` is the size of the residual that the outcome's bounds and MEAN_LIMIT remove.
     """
     family = design.model.family
-    if family == "linear":
-        terms = {"score": "outcome", "information": "1", "squares": "outcome * outcome"}
-        return [terms | {"omitted": "abs(excess)"}]
     coefficients = [f"${name}::DOUBLE" for name in design.list_coefficient_parameters()]
     products = (f"{coefficients[index]} * x{index}" for index in range(1, design.feature_count))
-    steps = [{"risk": f"exp(least({' + '.join([coefficients[0], *products])}, 50))"}]
+    predictor = " + ".join([coefficients[0], *products])
     information_scale, residual_scale = f"${INFORMATION_SCALE}", f"${RESIDUAL_SCALE}"
+    if family == "linear":
+        # The score stays that of coefficients of 0, since the outcome has the narrower range.
+        terms = {"score": "outcome", "information": "1", "squares": "residual * residual"}
+        residual = f"(outcome - ({predictor})) / {residual_scale}"
+        return [{"residual": residual}, terms | {"omitted": "abs(excess)"}]
+    steps = [{"risk": f"exp(least({predictor}, 50))"}]
     if family == "logistic":
         information = f"mean * (1 - mean) / {information_scale}"
         steps += [{"mean": "risk / (1 + risk)"}]

@@ -1,0 +1,58 @@
+"""An estimate is shown only if its divisor passes a threshold. Its interval must cover then too."""
+
+import math
+
+import numpy as np
+import pytest
+
+from riverbend.inference.cells import Noised
+from riverbend.inference.estimates import Z_95
+from riverbend.inference.intervals import (
+    bound_proportion,
+    bound_rate,
+    bound_selected_divisor,
+    bound_weighted_rate,
+)
+from riverbend.inference.survival import _estimate_curve, _LifeTable
+
+DEVIATION, SHARE = 10_000, 0.3
+
+
+def bound_survival(events, total):
+    counts = np.array([[events.value], [events.variance], [total.value], [total.variance]])
+    if not (curve := _estimate_curve(_LifeTable(*counts))):
+        return math.nan, 0, 1
+    return 1 - curve[0].estimate, 1 - curve[0].high, 1 - curve[0].low
+
+
+ESTIMATORS = {
+    "proportion": lambda events, total: bound_proportion(events, total, Z_95),
+    "rate": lambda events, total: bound_rate(events, total, Z_95),
+    "standardized_rate": lambda events, total: bound_weighted_rate([(1, events, total)], Z_95),
+    "survival": bound_survival,
+}
+
+
+@pytest.mark.parametrize("hospital_count", [3, 12])
+@pytest.mark.parametrize(
+    ("name", "deviation_count"),
+    [
+        *((name, count) for name in ("proportion", "rate") for count in (0.5, 1, 3, 8)),
+        *((name, count) for name in ("standardized_rate", "survival") for count in (2, 3, 4, 8)),
+    ],
+)
+def test_shown_intervals_cover(name, deviation_count, hospital_count):
+    random, size, intervals = np.random.default_rng(0), deviation_count * DEVIATION, []
+    scale = DEVIATION / math.sqrt(2 * hospital_count)
+    while len(intervals) < 400:
+        noises = random.laplace(0, scale, (2, hospital_count)).sum(1)
+        events = Noised(random.binomial(size, SHARE) + noises[0] / 50, (DEVIATION / 50) ** 2)
+        estimate, low, high = ESTIMATORS[name](events, Noised(size + noises[1], DEVIATION**2))
+        if not math.isnan(estimate):
+            intervals.append((low, high))
+    assert np.mean([low <= SHARE <= high for low, high in intervals]) >= 0.9
+
+
+def test_divisor_far_above_its_threshold_has_the_ordinary_limit():
+    limits = [bound_selected_divisor(observed, 4, Z_95) for observed in (9, 11.9, 12, 1000)]
+    assert limits == pytest.approx(np.subtract([9, 11.9, 12, 1000], Z_95), abs=0.01)
