@@ -131,7 +131,7 @@ def _estimate_curve(table: _LifeTable) -> list[Interval]:
             for share, variance, size in zip(survival, variances, sizes, strict=True)
         )
         limits = np.array([getattr(interval, end) for interval in intervals])
-        return fit_monotonic(limits, noise, is_increasing=False)
+        return np.asarray(fit_monotonic(limits, noise, is_increasing=False))
 
     lows, highs = compute_limits(lower_noise, "low"), compute_limits(noise, "high")
     return list(map(Interval, estimates, np.minimum(lows, estimates), np.maximum(highs, estimates)))

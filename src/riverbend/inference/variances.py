@@ -48,7 +48,7 @@ def estimate_sampling_covariance(
         sandwich -= (pooled.get_sum(Sum("squares")) / information[0, 0] - dispersion) * inverse
         covariance = _raise_dispersions(sandwich, information, dispersion)
         # That matrix gives the correlations. A term's variance is at least that of one dispersion,
-        # which few patients cannot refute, and at least the deviation of the noise that can hide it.
+        # since a rare level has few residuals, and at least the deviation of its own noise.
         noise = pooled.variances @ _compute_term_variances(basis, transform) ** 2
         candidates = _compute_term_variances(np.stack([sandwich, dispersion * inverse]), transform)
         variances = np.maximum(candidates.max(0), np.sqrt(noise))
