@@ -112,7 +112,8 @@ def _estimate_curve(table: _LifeTable) -> list[Interval]:
     def compute_noise(risk_slopes: Array) -> Array:
         terms = table.event_variances[:count] * slopes**2 + exit_variances * risk_slopes**2
         variances: Array = terms.cumsum() + (risk_variances - exit_variances) * risk_slopes**2
-        return variances * np.cumprod(1 / (at_risk * slopes)) ** 2
+        variances *= np.cumprod(1 / (at_risk * slopes)) ** 2
+        return variances
 
     noise = compute_noise(exit_slopes)
     # A number at risk that is barely usable can be inflated, which hides part of the hazard. The
@@ -131,7 +132,7 @@ def _estimate_curve(table: _LifeTable) -> list[Interval]:
             for share, variance, size in zip(survival, variances, sizes, strict=True)
         )
         limits = np.array([getattr(interval, end) for interval in intervals])
-        return np.asarray(fit_monotonic(limits, noise, is_increasing=False))
+        return fit_monotonic(limits, noise, is_increasing=False)
 
     lows, highs = compute_limits(lower_noise, "low"), compute_limits(noise, "high")
     return list(map(Interval, estimates, np.minimum(lows, estimates), np.maximum(highs, estimates)))
