@@ -7,6 +7,7 @@ An independent model tester of side channels found it, as a regression from [the
 **Cause.** Every level of the padding lasted until the year's end.
 
 **Fix.** Only the three lowest levels do, which is a factor of 3.4. A higher one lasts for 60 s, times 4 for each earlier late load at that level in the year.
+With the same slow period, a wait of 65 s and a restart, the slowest run took 0.28 s.
 
 **Not adopted.** A fixed lifetime of a day would allow 365 late loads at each level. A highest level would allow any number above it.
 
