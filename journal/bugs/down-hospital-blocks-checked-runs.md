@@ -7,12 +7,17 @@ A margin and a fit raised `OverloadedError` in place of ending without that hosp
 
 **Cause.** A check counts open runs at their full price until the hospital answers them, and it refused after a wait without an answer.
 
-**Fix.** The hub marks the open debits of a silent hospital. The check waits for them for the run's deadline, in which a restart or
+**Fix.** The hub marks the open plain runs of a silent hospital. The check waits for them for the run's deadline, in which a restart or
 an election ends, and then submits the run. A hospital that stays down is excluded, as from any run.
 
 **Cost.** Near a limit, such a run takes two deadlines. If the hospital returns during the second, it can decline a run that the others pay for,
-as they would in its absence. The rounds of an earlier fit still refuse the run, since it could make that hospital pay in vain.
+as they would in its absence, or an earlier plain run.
+
+**What remains.** Earlier checked runs and fits still refuse the run, uncharged. The first fix passed checked runs too, and a second independent model tester
+showed the cost: after a pause of 14.5 s, the later run was debited first, and another hospital paid for the earlier one in vain.
+Leaving the dataset out would give the run's key another question than its repetition has.
 
 **Rejected.** Omitting a silent hospital's debits at once skips the check during every election.
 
-**Test.** The two tests of a hospital that is down in `tests/promises/test_wasted_charges.py`.
+**Test.** The tests of a hospital that is down in `tests/promises/test_wasted_charges.py`, of which one is an expected failure, and
+`test_only_a_plain_run_is_stalled_at_a_silent_hospital` in `tests/hub/test_reservations.py`.

@@ -63,13 +63,18 @@ def test_open_debits_state_their_cap(network, request_ids, policy):
     assert [debits[name].max_charge for name in DATASETS] == [7, None]
 
 
-def test_open_debits_state_that_their_hospital_is_silent(network, request_ids):
+@pytest.mark.parametrize("kind", ["plain", "checked", "unknown"])
+def test_only_a_plain_run_is_stalled_at_a_silent_hospital(network, request_ids, kind):
+    if kind != "plain":
+        reserve_debits(network, network.request_id, {"key": 10**6})
     network.start_run()
+    if kind == "unknown":
+        network.restart_process()
     for _ in range(4):
         network.hub.run_for(hub_calls.OWNER_SILENCE_SECONDS / 2)
         network.a.report()
     debits = reserve_debits(network, request_ids[0], {"key": 1})
-    assert [debits[name].is_stalled for name in DATASETS] == [False, True]
+    assert [debits[name].is_stalled for name in DATASETS] == [False, kind == "plain"]
 
 
 @pytest.mark.parametrize("epsilons", [{"a": 1, "b": 1}, {"a": 5 * UNIT + 1}, {"a": 0}])

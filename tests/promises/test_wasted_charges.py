@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 import datetime
 from decimal import Decimal
 
@@ -352,6 +353,20 @@ def test_open_runs_of_a_hospital_that_is_down_refuse_no_margin(cluster, rika, ow
         run = rika.submit_run(request.id, margin=50, reuse=False, deadline_seconds=1)
         assert "hospital-01" in rika.wait_for_result(run.id).excluded
     assert {rika.wait_for_result(run.id).state for run in runs} == {"complete"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no run may pass a checked one")
+def test_checked_runs_of_a_hospital_that_is_down_refuse_no_margin(
+    cluster, rika, owner, monkeypatch
+):
+    request, runs = approve_request(cluster, rika), []
+    set_request_cap(owner, rika, rika.quote_margin(request.id, 50).epsilon)
+    monkeypatch.setattr(run_sender, "RESERVATION_LEASE_SECONDS", 3)
+    with stop_groups(cluster, "hospital-01"), contextlib.suppress(OverloadedError):
+        for seconds in (300, 0.5):
+            runs.append(rika.submit_run(request.id, margin=50, deadline_seconds=seconds))
+    rika.wait_for_result(runs[0].id)
+    assert len(runs) == 2
 
 
 def test_margin_is_refused_while_a_fit_awaits_a_hospital_that_is_down(

@@ -21,7 +21,7 @@ from riverbend.hub.state.commands import ReserveRuns
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.run import Phase, Run
 from riverbend.hub.sync_window import wait_for_access
-from riverbend.model.design import split_epsilon
+from riverbend.model.design import FIT_ROUND, split_epsilon
 from riverbend.node.store import Command
 from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.documents import RequestDocument, RunDocument, compute_run_id, get_owner
@@ -44,6 +44,8 @@ class _Debit(NamedTuple):
     request_id: str
     epsilon: int
     datasets: frozenset[str]
+    # Whether its run is known to have been admitted without a reservation.
+    is_plain: bool = False
 
 
 class _RequestTerms(NamedTuple):
@@ -110,6 +112,7 @@ class ReservationTable:
         self._reserved_runs: dict[str, _ReservedRun] = {}
         self._running_ranks: dict[str, int] = {}
         self._running_debits: dict[str, _Debit] = {}
+        self._plain_run_ids: set[str] = set()
         self._load_terms = functools.lru_cache(8192)(self._read_terms)
 
     def _read_terms(self, request_id: str) -> _RequestTerms:
@@ -123,7 +126,10 @@ class ReservationTable:
         if run.phase == Phase.RUNNING:
             reserved = self._reserved_runs.pop(run.id, None)
             self._running_ranks[run.id] = reserved.rank if reserved else self._last_index + 1
+            if not (reserved or run.is_resumed) and self._proposer.get_incarnation():
+                self._plain_run_ids.add(run.id)
         else:
+            self._plain_run_ids.discard(run.id)
             rank = self._running_ranks.pop(run.id, None)
             self._running_debits.pop(run.id, None)
             if rank and run.phase == Phase.CLOSED and set(run.answers) & set(RETRIED_REASONS):
@@ -258,7 +264,8 @@ class ReservationTable:
     def _read_debit(self, run: Run) -> _Debit:
         document = decode(decode(run.signed, Signed).payload, RunDocument)
         datasets = frozenset(() if document.is_check else document.datasets)
-        debit = _Debit(run.researcher, document.request_id, document.epsilon, datasets)
+        is_plain = run.id in self._plain_run_ids and FIT_ROUND not in document.parameters
+        debit = _Debit(run.researcher, document.request_id, document.epsilon, datasets, is_plain)
         self._running_debits[run.id] = debit
         return debit
 
@@ -271,7 +278,7 @@ class ReservationTable:
             is_same_request = debit.request_id == command.request_id
             is_same_researcher = debit.researcher == command.researcher
             terms = self._load_terms(debit.request_id)
-            is_stalled = len(terms.epsilons) == 1 and self._is_silent(get_owner(dataset))
+            is_stalled = debit.is_plain and self._is_silent(get_owner(dataset))
             key = dataset, is_same_request, is_same_researcher, terms.is_paced, is_stalled
             groups[key].append(debit)
         return [

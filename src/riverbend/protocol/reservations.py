@@ -27,7 +27,7 @@ class OpenDebits(msgspec.Struct, frozen=True, array_like=True):
     epsilon_norm: Count
     # The most that the caps of their requests and researchers allow. None is no limit.
     max_charge: Count | None = None
-    # Whether the hospital has stopped reporting, and none of the runs is a round of a longer fit.
+    # Whether the hospital has stopped reporting, and each run is a plain one, without a check.
     is_stalled: bool = False
 
 
