@@ -21,7 +21,7 @@ if one end is a constant. Any other can be empty on purpose, so it is refused on
 SQL that compares the parameters itself are left alone. Of the repository's 228 request files without a model, only four of the starter library have such a range.
 A new client's first run of such a request takes another round trip, since the hub refuses a run that its client has not checked.
 
-**Gaps and a regression of that check.** A further model tester was charged for a reversed range over cells, and for `age > 64 AND age < 65`. The check now reads the output plan too, and
+**Gaps and a regression of that check.** A further model tester was charged for a reversed range over cells, and for `age > 64 AND age < 65`. The check now reads the output plan's last filters too, and
 knows that no whole number or date lies between adjacent ones. It had also refused an empty excluded period under `NOT IN`, `NOT EXISTS` or `count_if(...) = 0`, which release 0.4 ran. It now skips
 the rows that a join excludes, and refuses equal ends only in a range that every row must meet.
 

@@ -11,6 +11,7 @@ right side has no public margin. A subquery's outer row keeps its counts.
 **Two more forms.** A further model tester got margins of 299 and 1,235 for 150: after a `FULL JOIN` of cells, and from a union whose second branch takes the keys that the first lacks.
 There a row is uncertain only because noise hides an empty cell, which the search for selections did not count. A full join now has no public margin, and a union with a join in a
 selected branch must tell its branches' keys apart. Requiring that of every selected branch refused `(... LIMIT 1) UNION ALL FROM cells`, whose margin holds.
+The next tester got 775 with `LEFT JOIN ... WHERE b.k IS NULL`, so the check no longer trusts a test for NULL above such a join.
 
 **Tests.** `test_a_selection_without_its_keys_has_no_public_margin` in `tests/aggregator/test_accuracy.py`, and `test_a_quoted_margin_holds_for_any_selection` in
 `tests/aggregator/test_selection_properties.py`. Of 246 generated selections, 194 had a quote, and each kept it.

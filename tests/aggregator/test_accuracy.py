@@ -105,6 +105,8 @@ def test_a_quoted_margin_holds_in_every_row_of_a_selection_or_union(query, noise
         """SELECT sex, age, n FROM cells WHERE n > 700
         UNION ALL SELECT sex, age, m FROM cells WHERE n <= 700""",
         "SELECT sex, age, b.n FROM cells LEFT JOIN (FROM cells WHERE n > 700) b USING (sex, age)",
+        """SELECT sex, age, n FROM cells UNION ALL SELECT a.sex, a.age, a.m FROM cells a
+        LEFT JOIN cells b ON a.sex = b.sex AND a.age = b.age WHERE b.age IS NULL""",
         "SELECT sex, age, a.n, b.m FROM cells a FULL JOIN cells b USING (sex, age)",
         """SELECT sex, age, n FROM cells WHERE age < 50 UNION ALL SELECT sex, age, m FROM cells
         WHERE age NOT IN (SELECT age FROM cells WHERE age < 50)""",

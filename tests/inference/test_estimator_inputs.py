@@ -11,8 +11,10 @@ from riverbend import InvalidRequestError, inference
 from riverbend.client.estimates import check_draft, dry_run_draft
 from riverbend.engine.reference.executor import prepare_statistic
 from riverbend.inference.redundant_tests import list_redundant_tests
+from riverbend.inference.time_filters import TimeTrace
 from riverbend.model.request_file import load_request_draft
 from riverbend.protocol.documents import RequestDocument
+from riverbend.query.syntax.parsing import parse_sql
 from tests.data.samples import SCHEMA
 from tests.inference.results import release_values
 from tests.query.harness import compile_sql, make_statistic
@@ -320,6 +322,11 @@ def test_noise_of_a_mean_near_its_bound_is_covered():
                 ("CASE WHEN month < 3 THEN 1 ELSE 0 END", "flag > 0"),
                 ("if(month < 3, 1, 0)", "flag <> 0"),
                 ("(month < 3)::INT", "0 < flag"),
+                ("(month < 3)::INT + 0", "flag NOT IN (0)"),
+                ("CASE month // 3 WHEN 0 THEN 2 ELSE 0 END", "flag NOT IN (0)"),
+                ("if(age < 18, 'minor', CASE WHEN month > 2 THEN 'long' END)", "flag IS NULL"),
+                ("if(month > 2, 'long', NULL::TEXT)", "flag IS NULL"),
+                ("CASE WHEN month > 2 THEN 'long' END", "flag IS NOT DISTINCT FROM NULL"),
                 ("CASE WHEN month < 3 THEN 1 END", "flag BETWEEN 1 AND 9"),
                 ("CASE WHEN age < 18 THEN 'minor' WHEN month > 2 THEN 'long' END", "flag IS NULL"),
                 ("CASE WHEN month < 3 THEN month END", "flag IS NOT NULL"),
@@ -422,6 +429,8 @@ def test_complete_life_table_is_accepted(run_sql, sql):
                 ("CASE WHEN month < 1 THEN 'short' END", "flag IS NULL"),
                 ("CASE WHEN month < 1 THEN 0 WHEN month < 3 THEN 1 ELSE 2 END", "flag IN (1, 2)"),
                 ("0", "month > flag"),
+                ("CASE WHEN month < 1 THEN 'short' END", "flag IS DISTINCT FROM 'short'"),
+                (BINS.format("WHEN month >= 3 THEN"), "flag IS NOT NULL AND month > 0"),
             )
         ),
         ("patients", "month", "NOT (died AND month = 0)", "NOT died OR month > 0"),
@@ -487,6 +496,7 @@ def test_exhaustive_case_needs_no_else(run_sql, time):
     "source",
     [
         f"{STAYS} WHERE id IN (SELECT id FROM {STAYS} WHERE month > 0)",
+        "(SELECT *, 1 AS version FROM patients) WHERE age < 80",
         FIRST_STAYS.format("length_of_stay >= 0 AND admit_date < DATE '2024-01-01'"),
         f"""{DATES_BY_ID.replace(" FROM", f", {YEARS} AS month FROM")} a WHERE EXISTS (FROM visits b
             WHERE b.patient_id = a.id AND b.admit_date > a.first + 30)""",
@@ -504,6 +514,35 @@ def test_exhaustive_case_needs_no_else(run_sql, time):
 def test_a_subquery_that_drops_no_later_time_is_accepted(run_sql, source):
     result = run_sql(select_rows(source))
     assert len(inference.estimate_survival(result, "t", "d", "n").rows) == 6
+
+
+def test_a_window_of_visits_after_a_fixed_origin_is_accepted(run_sql):
+    source = """(SELECT bool_or(sex = 'F') AS treated, bool_or(age > 90) AS died,
+        max(admit_date) - DATE '2016-01-01' AS days FROM visits
+        WHERE admit_date BETWEEN DATE '2016-01-01' AND DATE '2022-12-31' GROUP BY patient_id)"""
+    result = run_sql(select_rows(source, "least(days // 365, 5)"), keys=DECLARED_TIMES)
+    assert len(inference.estimate_survival(result, "t", "d", "n").rows) == 6
+
+
+def test_a_flag_in_a_list_parameter_can_drop_later_times():
+    sql = PATIENTS + select_rows(FLAGS.format("if(month < 3, 'short', 'long')", "flag IN $labels"))
+    assert list(TimeTrace(parse_sql(sql), "t").list_time_filters(["n"]))
+
+
+def test_each_flag_of_a_chain_is_examined_once():
+    source = "(SELECT *, if(month < 3, 1, 0) AS f0 FROM patients)"
+    for index in range(10):
+        flag = f"CASE WHEN f{index} = 0 THEN 0 WHEN f{index} = 1 THEN 1 ELSE 0 END"
+        source = f"(SELECT *, {flag} AS f{index + 1} FROM {source})"
+    root = parse_sql(PATIENTS + select_rows(f"{source} WHERE f10 = 1"))
+    assert 1 <= len(list(TimeTrace(root, "t").list_time_filters(["n"]))) <= 2
+
+
+def test_a_union_by_name_may_have_a_shorter_branch():
+    rows = """FROM (SELECT month, died FROM patients
+        UNION ALL BY NAME SELECT month, died, 1 AS x FROM patients) u(month, died, x)"""
+    root = parse_sql(PATIENTS + select_rows(f"({rows}) WHERE x = 1"))
+    assert not list(TimeTrace(root, "t").list_time_filters(["n"]))
 
 
 def test_numbers_at_risk_are_no_life_table():

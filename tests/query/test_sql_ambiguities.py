@@ -179,12 +179,19 @@ def test_an_entry_that_names_two_values_is_refused(sql, section):
         "{cells} JOIN {labels} ON c.age = b.years",
         "{labels} LEFT JOIN {cells} ON b.years = c.age",
         "{cells}, {labels} WHERE b.years = c.age",
+        f"{{labels}} LEFT JOIN ({BY_AGE} UNION ALL {BY_AGE}) c ON b.years = c.age",
     ],
 )
 def test_an_entry_applies_to_a_key_that_a_constant_table_repeats(rows, assert_equals_duckdb):
     labels = "(VALUES (30, 'a'), (40, 'b')) b(years, label)"
     rows = rows.format(cells=f"({BY_AGE}) c", labels=labels)
     assert_equals_duckdb(f"SELECT b.years AS age, label, n FROM {rows}", keys={"age": [30, 40]})
+
+
+def test_consecutive_values_of_a_constant_table_are_no_bands():
+    sql = f"SELECT k AS age, sum(n) FROM range(3) t(k) JOIN ({BY_AGE}) ON age <= k GROUP BY 1"
+    [table] = compile_sql(sql, keys={"age": [0, 1, 2]}).release.aggregate_tables
+    assert table.keys[0].values == (0, 1, 2)
 
 
 def test_an_entry_does_not_list_the_categories_of_a_subquerys_codes():
@@ -364,6 +371,11 @@ def test_a_run_whose_range_has_its_upper_end_first_is_refused(sql, low, high):
     "sql",
     [
         f"{COUNT} WHERE age NOT BETWEEN $low AND $high",
+        f"""FROM ({BY_AGE})
+        WHERE age NOT IN (SELECT k FROM range(111) t(k) WHERE k BETWEEN $low AND $high)""",
+        f"SELECT sum(if(age BETWEEN $low AND $high, 0, n)) FROM ({BY_AGE})",
+        f"""FROM (SELECT sum(n) AS a FROM ({BY_AGE}) WHERE age BETWEEN $low AND 64),
+        (SELECT sum(n) AS b FROM ({BY_AGE}))""",
         f"""{COUNT} WHERE patient_id NOT IN
         (SELECT patient_id FROM visits WHERE age BETWEEN $low AND $high)""",
         """SELECT count(*) FROM visits a WHERE NOT EXISTS (FROM visits b

@@ -7,7 +7,11 @@ from typing import Any, NamedTuple
 
 from riverbend.aggregator.join_bounds import find_full_left_join
 from riverbend.aggregator.margins import TAIL_PROBABILITY, Epsilons, compute_total_noises
-from riverbend.aggregator.selection_keys import find_subquery_rows, has_identified_rows
+from riverbend.aggregator.selection_keys import (
+    find_subquery_rows,
+    has_identified_rows,
+    has_optional_cells,
+)
 from riverbend.aggregator.totals import Totals, add_partials
 from riverbend.model.epsilon import MAX_EPSILON_UNITS
 from riverbend.model.expressions import Column, Expression, get_column_names
@@ -133,6 +137,7 @@ def _count_candidates(release: ReleaseSpec) -> int | None:
                 # the key of another branch's cell that may be empty.
                 selected = [b for b, n in zip(node.inputs, candidate_counts, strict=True) if n > 1]
                 has_join = any(isinstance(r, Join) for b in selected for r in walk_relation(b))
+                has_join |= has_optional_cells(node)
                 selections.extend([node] * (len(selected) > 1 or has_join))
                 full_joins.extend(filter(None, [find_full_left_join(release, node)]))
                 return _Selection(sum(row_counts), max(candidate_counts))

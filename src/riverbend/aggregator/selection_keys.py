@@ -12,7 +12,7 @@ from riverbend.aggregator.evaluator import Evaluator, Table
 from riverbend.aggregator.join_bounds import find_copied_columns, is_grouped_by_left_row
 from riverbend.aggregator.totals import expand_table_key
 from riverbend.aggregator.unidentified_rows import are_keys_unique, compute_identifying_keys
-from riverbend.model.expressions import Expression
+from riverbend.model.expressions import Expression, list_distinct_nodes
 from riverbend.model.relations import (
     Filter,
     Group,
@@ -23,9 +23,11 @@ from riverbend.model.relations import (
     UnionAll,
     Values,
     get_inputs,
+    list_scans,
+    walk_relation,
 )
 from riverbend.model.release import ReleaseSpec
-from riverbend.query.builders import split_connective
+from riverbend.query.builders import is_operation, make_condition, split_connective
 from riverbend.query.limits import MAX_OUTPUT_ROWS
 
 _LEFT_ROW = "/left_row"
@@ -105,7 +107,21 @@ def _evaluate_keys(evaluator: Evaluator, release: ReleaseSpec, node: Relation) -
         if evaluator.can_evaluate(item.expression, table.columns):
             values = evaluator.evaluate_column(item.expression, table)
             table = replace(table, columns=table.columns | {item.output.name: values})
-    return _filter_keys(evaluator, table, node.condition) if isinstance(node, Filter) else table
+    if not isinstance(node, Filter):
+        return table
+    tests = split_connective("and", node.condition)
+    if has_optional_cells(node):
+        # A match with an empty cell is missing, and noise hides which cells are empty.
+        tests = [
+            t for t in tests if not any(is_operation(n, "is_null") for n in list_distinct_nodes(t))
+        ]
+    return _filter_keys(evaluator, table, make_condition(*tests))
+
+
+def has_optional_cells(node: Relation) -> bool:
+    """Return whether a left join within node has cells on its right side."""
+    joins = (item for item in walk_relation(node) if isinstance(item, Join))
+    return any(join.kind == "left" and list(list_scans(join.right)) for join in joins)
 
 
 def _filter_keys(evaluator: Evaluator, table: Table, condition: Expression | None) -> Table:

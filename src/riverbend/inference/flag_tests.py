@@ -3,8 +3,9 @@
 from sqlglot import exp
 from sqlglot.optimizer.simplify import simplify
 
+from riverbend.inference.case_coverage import is_exhaustive
 from riverbend.inference.sql_sources import resolve_column
-from riverbend.query.syntax.parsing import unwrap_parentheses
+from riverbend.query.syntax.parsing import get_function_name, unwrap_parentheses
 
 
 def list_flag_conditions(
@@ -35,15 +36,29 @@ def _list_branches(node: exp.Expr, has_outer_joins: bool) -> list[tuple[exp.Expr
         match [item for item in resolve_column(node, has_outer_joins) if not item.is_star]:
             case [definition]:
                 return _list_branches(definition, has_outer_joins)
+    if get_function_name(node) in ("min", "max"):
+        return _list_branches(node.expressions[0], has_outer_joins)
     if isinstance(node, exp.Cast) and node.to.is_type(*exp.DataType.INTEGER_TYPES):
         condition = unwrap_parentheses(node.this)
         if isinstance(condition, exp.Predicate | exp.Connector):
             return [(condition, exp.Literal.number(1)), (exp.true(), exp.Literal.number(0))]
     if not (isinstance(node, exp.If) or (isinstance(node, exp.Case) and not node.this)):
         return []
-    default = node.args.get("default") or node.args.get("false") or exp.null()
     branches = [(item.this, item.args["true"]) for item in node.args.get("ifs") or [node]]
-    return [*branches, (exp.true(), default)]
+    default = node.args.get("default") or node.args.get("false")
+    if default or not (isinstance(node, exp.Case) and is_exhaustive(node)):
+        branches.append((exp.true(), default or exp.null()))
+    flat_branches: list[tuple[exp.Expr, exp.Expr]] = []
+    for condition, result in branches:
+        is_nested = isinstance(unwrap_parentheses(result), exp.Case | exp.If)
+        inner = _list_branches(result, has_outer_joins) if is_nested else []
+        flat_branches += [(condition, item) for _, item in inner] + inner or [(condition, result)]
+    return flat_branches
+
+
+def _is_null(node: exp.Expr) -> bool:
+    node = unwrap_parentheses(node)
+    return _is_null(node.this) if isinstance(node, exp.Cast) else isinstance(node, exp.Null)
 
 
 def _evaluate_test(
@@ -51,13 +66,21 @@ def _evaluate_test(
 ) -> bool | None:
     """Return whether a row passes test if operand is result, or None if that depends on the row."""
     if isinstance(test, exp.Is) and isinstance(test.expression, exp.Null):
-        return (unwrap_parentheses(result) == exp.null()) != is_negated
-    if result.find(exp.Column):
+        return _is_null(result) != is_negated
+    is_distinct_test = isinstance(test, exp.NullSafeEQ | exp.NullSafeNEQ)
+    is_negated ^= isinstance(test, exp.NullSafeNEQ)
+    if is_distinct_test:
+        [other] = (item for item in test.iter_expressions() if item is not operand)
+        if _is_null(other) or _is_null(result):
+            return (_is_null(other) and _is_null(result)) != is_negated
+    if result.find(exp.Column) or (isinstance(test, exp.In) and not test.expressions):
         return None
-    if unwrap_parentheses(result) == exp.null():
+    if _is_null(result):
         return False
     if isinstance(test, exp.In):
         instance: exp.Expr = exp.or_(*map(result.eq, test.expressions), exp.false())
+    elif is_distinct_test:
+        instance = result.eq(other)
     else:
         instance = test.copy()
         instance.set("negate", None)

@@ -70,7 +70,7 @@ def _search_query(
     if not isinstance(query, exp.Select):
         return []
     if index is not None and not query.is_star:
-        return [query.expressions[index].unalias()]
+        return [item.unalias() for item in query.expressions[index : index + 1]]
     items = [item.unalias() for item in query.expressions if item.output_name.lower() == name]
     if items or not query.is_star:
         return items

@@ -4,6 +4,7 @@ A release describes only the cells, and a result has no schema to compile its SQ
 follows a key through the syntax tree, to the values that it rounds, shifts or caps.
 """
 
+import collections
 from collections.abc import Collection, Hashable, Iterable, Iterator
 
 from sqlglot import exp
@@ -79,10 +80,12 @@ class TimeTrace:
         """
         terms = [term for key in self._keys for term in self._list_terms(key)]
         # A filter below the aggregate that picks the time limits that time too.
+        # One on the dates of a patient's last row only censors her.
+        censoring_names = {"max"} if any(map(_has_fixed_origin, terms)) else set()
         terms += [
             item
             for term in terms
-            if get_function_name(term) in _PICKING_AGGREGATES
+            if get_function_name(term) in set(_PICKING_AGGREGATES) - censoring_names
             for item in self._list_terms(term.expressions[0])
         ]
         selects = {id(term.parent_select): term.parent_select for term in terms}.values()
@@ -101,12 +104,17 @@ class TimeTrace:
         self, tests: Iterable[tuple[exp.Expr, bool]]
     ) -> Iterator[tuple[exp.Expr, bool]]:
         """Yield the parts of tests, with the conditions that set a flag in place of its test."""
-        for node, is_negated in (part for test in tests for part in split_test(*test)):
-            conditions = list_flag_conditions(node, is_negated, self._has_outer_joins)
-            if conditions is None or self._drops_null_times(node):
-                yield node, is_negated
-            else:
-                yield from self._split_tests(conditions)
+        queue, visited = collections.deque(tests), set()
+        while queue:
+            for node, is_negated in split_test(*queue.popleft()):
+                if (id(node), is_negated) in visited:
+                    continue
+                visited.add((id(node), is_negated))
+                conditions = list_flag_conditions(node, is_negated, self._has_outer_joins)
+                if conditions is None or self._drops_null_times(node):
+                    yield node, is_negated
+                else:
+                    queue += conditions
 
     def _drops_null_times(self, test: exp.Expr) -> bool:
         """Even a lower limit drops the times that the SQL has made NULL."""
@@ -124,6 +132,10 @@ class TimeTrace:
         if self._redundant_tests and format_test(test, is_negated) in self._redundant_tests:
             return False
         if isinstance(test, exp.Is) and isinstance(test.expression, exp.Null):
+            return False
+        # `days NOT IN (0, 1)` is a lower limit, unless it reads a flag, which may fall with time.
+        is_lower_limit = is_negated and _lists_first_times(test)
+        if is_lower_limit and not any(map(_list_binned_values, self._list_terms(test.this))):
             return False
         if isinstance(test, exp.Column):
             # A Boolean column stands for the test that defines it.
@@ -147,7 +159,8 @@ class TimeTrace:
         )
 
     def _reads_terms(self, value: exp.Expr, targets: Iterable[exp.Expr]) -> bool:
-        identities = set(map(self._identify_term, targets))
+        # One star passes on many columns.
+        identities = {self._identify_term(term) for term in targets if not term.is_star}
         return not identities.isdisjoint(map(self._identify_term, self._list_terms(value)))
 
     def _move_subtrahends(self, value: exp.Expr, limit: exp.Expr) -> list[_Pair]:
@@ -299,6 +312,22 @@ def _list_binned_values(node: exp.Expr) -> list[exp.Expr]:
     return [items[0] for items in operands if len(items) == 1]
 
 
+def _lists_first_times(test: exp.Expr) -> bool:
+    items = test.expressions if isinstance(test, exp.In) else []
+    values = {item.to_py() if item.is_number else None for item in items}
+    return bool(values) and values in [set(range(start, start + len(values))) for start in (0, -1)]
+
+
+def _has_fixed_origin(term: exp.Expr) -> bool:
+    """Return whether term is the time since a date that is the same for all patients."""
+    ends = _split_difference(term)
+    origin = term.expression if isinstance(term, exp.Sub) else ends and ends[0]
+    is_date = isinstance(origin, exp.Cast) and origin.to.is_type("date")
+    return bool(
+        origin and (is_date or origin.find(exp.Placeholder)) and has_constant_values(origin)
+    )
+
+
 def _list_ordered_pairs(test: exp.Expr, is_negated: bool, is_lookup: bool) -> list[_Pair]:
     """Return pairs of values, of which test can require the first to be the smaller."""
     if isinstance(test, _COMPARISONS):
@@ -311,11 +340,6 @@ def _list_ordered_pairs(test: exp.Expr, is_negated: bool, is_lookup: bool) -> li
             # It excludes the times from the start of follow-up on, as a lower limit does.
             return [(test.args["high"], test.this)]
         return [(test.this, test.args["high"]), (test.args["low"], test.this)]
-    if isinstance(test, exp.In) and is_negated and test.expressions:
-        # `days NOT IN (0, 1)` drops only the earliest times, as a lower limit does.
-        values = {item.to_py() if item.is_number else None for item in test.expressions}
-        if values == set(range(len(values))):
-            return []
     if not isinstance(test, exp.EQ | exp.NEQ):
         return [(column, exp.null()) for column in list_own_nodes(test)]
     operands = test.this, test.expression

@@ -57,13 +57,13 @@ def list_parameter_ranges(
         required_ranges.append(list(itertools.starmap(_make_range, _pair_limits(tests))))
         for root in list_expressions((aggregation, *_walk_included_rows(aggregation.input))):
             conjunctions += _list_conjunctions(root)
-    for root in list_expressions(tuple(walk_relation(plan.release.output))) if domains else ():
-        conjunctions += _list_conjunctions(root)
     ranges = [
         item
         for item in itertools.chain(*required_ranges[:1])
         if all(item in items for items in required_ranges)
     ]
+    cell_tests = list(_list_cell_tests(plan.release.output))
+    ranges += itertools.starmap(_make_range, _pair_limits(cell_tests))
     roles = collections.defaultdict[str, set[bool]](set)
     for limit in (item for tests in conjunctions for test in tests for item in _list_limits(test)):
         for name in _list_parameter_names(limit.value):
@@ -83,6 +83,14 @@ def _list_required_tests(node: Relation) -> Iterator[Expression]:
         yield from split_connective("and", node.condition)
     for child in () if isinstance(node, UnionAll) else get_inputs(node)[: 2 - is_optional]:
         yield from _list_required_tests(child)
+
+
+def _list_cell_tests(node: Relation) -> Iterator[Expression]:
+    """Yield the filters of an output plan above its joins and unions, which every row must pass."""
+    if isinstance(node, Filter):
+        yield from split_connective("and", node.condition)
+    if len(inputs := get_inputs(node)) == 1:
+        yield from _list_cell_tests(inputs[0])
 
 
 def _walk_included_rows(root: Relation) -> list[Relation]:

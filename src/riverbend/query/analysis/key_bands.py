@@ -13,6 +13,7 @@ from riverbend.model.expressions import (
     Expression,
     Operation,
     Value,
+    get_column_names,
     list_distinct_nodes,
 )
 from riverbend.model.relations import Relation, Values, list_scans, walk_relation
@@ -44,7 +45,7 @@ def find_banded_key(
             for column, source in zip(scan.columns, scan.sources, strict=True)
             if source == key.name and column.type == key.expression.type
         ]
-        if columns and _is_looked_up_band(key, definition, relation, columns):
+        if columns and _is_looked_up_band(key, definition, relation):
             return key
         if _is_copy_or_label(definition, key.values):
             continue
@@ -60,12 +61,10 @@ def find_banded_key(
     return None
 
 
-def _is_looked_up_band(
-    key: DeclaredKey, value: Expression, relation: Relation, key_names: Collection[str]
-) -> bool:
+def _is_looked_up_band(key: DeclaredKey, value: Expression, relation: Relation) -> bool:
     """Return whether value is a constant table's column that lists most of the entry's values.
 
-    A column that the SQL equates with one of the columns key_names is a copy of the key.
+    Consecutive values are no bands, and neither is a column that the SQL equates with a key.
     """
     nodes, definitions = tuple(walk_relation(relation)), collect_definitions(relation)
     constants = {
@@ -79,10 +78,15 @@ def _is_looked_up_band(
     declared, inputs = set(key.values), key.domain.list_values(key.expression.type)
     if 2 * len(constants & declared) < len(declared) or (inputs and declared.issuperset(inputs)):
         return False
+    numbers = sorted(item for item in declared if isinstance(item, int))
+    if numbers and numbers[-1] - numbers[0] < len(numbers):
+        return False
+    constant_columns = {c for node in nodes if isinstance(node, Values) for c in node.columns}
     for test in list_distinct_nodes(*list_expressions(nodes)):
         if isinstance(test, Operation) and test.operator == "equal":
-            sides = [resolve_column(item, definitions) for item in test.arguments]
-            if value in sides and any(isinstance(s, Column) and s.name in key_names for s in sides):
+            sides = {resolve_column(item, definitions) for item in test.arguments}
+            others = (item for item in sides - constant_columns if get_column_names(item))
+            if value in sides and any(_is_copy_or_label(item, declared) for item in others):
                 return False
     return True
 
