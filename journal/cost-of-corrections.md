@@ -2,8 +2,8 @@
 
 ## Burst
 
-168bdbac, with `shares_cores` switched off in `deploy/provisioning.py`, alternated three times with 35bb7982 on a virtual machine with 32 cores. The command is in
-[performance](../docs/performance.md#burst). The host's other tenants took much of the CPU at first, which the third column shows.
+168bdbac, with `shares_cores` switched off in `deploy/provisioning.py`, alternated three times with 35bb7982 on a virtual machine with 32 cores. The command was
+`python -m benchmarks.burst --data-directory DATA --seed 23 --bursts 2 --traffic-seed 311 312 --epsilon 0.005 0.05 --check none --request-directory benchmarks/evaluation`. The host's other tenants took much of the CPU at first, which the third column shows.
 
 | Start | Commit | Wait for the host's CPUs, s | Runs not complete, of 500 and 500 | p50, s | p99, s |
 |--:|---|--:|---|---|---|
@@ -14,8 +14,7 @@
 | 3 | 168bdbac | 1 | 85, 18 | 19.6, 19.4 | Infinite |
 | 3 | 35bb7982 | 1 | 0, 0 | 11.5, 9.3 | 17.3, 11.1 |
 
-So the corrections cost no time that this shows, but one start of three was incomplete. The later limit of 80 ms on the wide timing noise, and the later repairs of the hub and
-the hospitals, were not measured at full size. Neither were imported files or new statistics.
+So the corrections cost no time that this shows, but one start of three was incomplete.
 
 Earlier, with only the correction of the padding, three starts alternated with and without `--shares-cores`:
 
@@ -24,6 +23,25 @@ Earlier, with only the correction of the padding, three starts alternated with a
 | p99 of the first burst, s | 21.3, 23.4, 21.0 | 25.3, 19.1, 19.1 |
 | p99 of the second, s | 13.7, 14.5, 14.7 | 14.0, 13.8, 13.3 |
 | Incomplete runs, of 3,000 | 0 | 0 |
+
+### Imported files
+
+These starts used the commands in [performance](../docs/performance.md#burst), on four virtual machines with 32 cores each. Only rows of one machine are comparable. Machines B and C also traced every job.
+The two fixes are those of [the nodes' memory](bugs/imported-segments-exceed-planned-memory.md) and of [hedges](bugs/hedges-overload-contended-cores.md). The ledgers reconciled in every start.
+
+| Machine | Code | Statistics | Incomplete runs of each start's two bursts | p99, s | CPU s of a burst |
+|---|---|---|---|---|---|
+| A | 743e8a72, neither fix | `evaluation` | 38, 42; 79, 52; 92, 60 | Infinite | 545 to 637 |
+| A | The same | `unseen` | 0 in three starts | 21.2, 18.7; 20.3, 18.7; 26.6, 21.1 | 166 to 189 in workers |
+| B | Memory fix | `evaluation` | 72, 405; 5, 0 | Infinite; 27.3, 28.9 | 559 to 798 |
+| B | The same, with `shares_cores` | `evaluation` | 0, 0 | 23.1, 22.0 | 677 to 743 |
+| C | Both fixes | `evaluation` | 0 in three starts | 18.8, 14.4; 17.6, 17.4; 17.3, 15.2 | 440 to 539 |
+| C | Both fixes | `unseen` | 0, 0 | 8.3, 7.8 | 211 to 221 |
+| D | cbb78bd2, memory fix | `evaluation` | 0 in three starts | 30.2, 22.4; 19.4, 18.6; 19.4, 18.1 | 530 to 630 |
+| D | bb2fdd05, both fixes | `evaluation` | 0 in three starts | 18.7, 15.4; 16.8, 18.1; 15.9, 15.9 | 451 to 563 |
+
+The last two rows alternated. There the memory fix alone completed every run, once only just, and deferred hedges saved about an eighth of the CPU time. Machine B seems to have been slower, and both fixes
+together were not measured on it. No start had more than two bursts, and [margins still grow](bugs/burst-spends-timing-evidence.md#what-remains-open) with each.
 
 ## Availability and accuracy
 

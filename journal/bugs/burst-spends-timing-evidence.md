@@ -26,7 +26,7 @@ case of a wait.
 - A measurement that a deadline causes is split over the idle workers.
 
 At full size, all 3,000 runs of three starts were complete. The first burst's p99 was 21.0 to 23.4 s, against 19.1 to 25.3 s with `shares_cores`. In two bursts the busiest hospitals spent 0.18 to 0.25 of their pool, against
-0.30 to 0.38 with it. Imported files and unseen statistics were not measured.
+0.30 to 0.38 with it. Imported files later showed two more causes, in [the nodes' memory](imported-segments-exceed-planned-memory.md) and in [hedges](hedges-overload-contended-cores.md).
 
 **A failed attempt.** The first version had no CPU time, and took a quarter of the elapsed time for the cost. It was enough on 6 cores. At full size, on a host that withheld part of its CPU time, 209 to 310 of 1,000 runs were
 incomplete. Each part waits about equally long however small it is, so more parts gave a higher estimate and that gave more parts: up to 30, where 3 suffice.

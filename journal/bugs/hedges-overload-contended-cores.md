@@ -16,7 +16,8 @@ of the next. In the worst burst, one hospital's jobs took 10.9 s on average, of 
 - While runs are backlogged on contended cores, a job is hedged only after half of the time that remained until its deadline.
 - On contended cores, a part leaves its replica only if that replica has completed no scan for the waiting time, or half of the run's time has passed.
 
-In the same trace, all 40 hospitals together then had one hedge in six bursts, and no idle core until the last 2 s or so. [The cost of the corrections](../cost-of-corrections.md#burst) has the figures.
+In the same trace, all 40 hospitals together then had one hedge in six bursts, and every run was complete. That was on another machine. On a third, the code before and after the fix alternated, and both completed every run:
+the p99 was 18.1 to 30.2 s before, and 15.4 to 18.7 s after. [The cost of the corrections](../cost-of-corrections.md#imported-files) has all figures.
 
 **Not needed.** More workers for the large hospitals, and larger parts and batches. Neither was measured.
 
