@@ -2,6 +2,7 @@ import pytest
 
 from riverbend.deploy.backup import create_backup, restore_backup
 from riverbend.storage import writer
+from tests.console.studies import restore_hospital_afterward
 from tests.data.samples import UNLIMITED_SCHEMA, format_csv, generate_records
 
 
@@ -79,13 +80,8 @@ def test_each_dataset_keeps_its_own_threshold_secret_across_a_restore(
     secret = import_rows("hospital-01", "visits")
     others = import_rows("hospital-01", "other"), import_rows("hospital-02", "visits")
     assert len(secret) == 32 and secret not in others
-    names = cluster.get_node_names("hospital-01")
-    for name in names:
-        create_backup(cluster.load_node_config(name), tmp_path / f"{name}.tar")
-    cluster.stop(*names)
-    for name in names:
-        restore_backup(cluster.load_node_config(name), tmp_path / f"{name}.tar")
-        cluster.start(name)
+    with restore_hospital_afterward(cluster, tmp_path):
+        pass
     assert import_rows("hospital-01", "visits") == secret
 
 

@@ -68,7 +68,8 @@ def test_group_is_restored_after_most_founders_were_replaced(group, backup_time,
         replica.start()
     for replica in replicas:
         wait_until(lambda replica=replica: "node vouch" in replica.call("get_status")["detail"])
-    for replica in replicas[1:]:
+    # Without its file the copied disk looks rebooted, so one vouched replica completes a majority.
+    for replica in replicas[1 : 3 if keeps_file else 2]:
         replica.call("vouch", "operator")
     for replica in replicas:
         replica.wait_until_active()
