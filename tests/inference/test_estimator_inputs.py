@@ -317,6 +317,13 @@ def test_noise_of_a_mean_near_its_bound_is_covered():
             )
         ),
         *(
+            (select_rows(f"{STAYS[:-1]} HAVING {test})"), {}, "in sql drops")
+            for test in (
+                "max(if(length_of_stay > 2, 1, 0)) = 0",
+                "min((length_of_stay < 3)::INT) = 1",
+            )
+        ),
+        *(
             (select_rows(FLAGS.format(flag, test)), {}, "in sql drops")
             for flag, test in (
                 ("CASE WHEN month < 3 THEN 1 ELSE 0 END", "flag > 0"),
@@ -429,9 +436,18 @@ def test_complete_life_table_is_accepted(run_sql, sql):
                 ("CASE WHEN month < 1 THEN 'short' END", "flag IS NULL"),
                 ("CASE WHEN month < 1 THEN 0 WHEN month < 3 THEN 1 ELSE 2 END", "flag IN (1, 2)"),
                 ("0", "month > flag"),
+                ("if(month > 0, if(age >= 0, 1, 0), 0)", "flag = 1"),
+                ("if(age >= 0, if(month < 3, 'a', 'b'), NULL)", "flag IS NOT NULL AND month > 0"),
                 ("CASE WHEN month < 1 THEN 'short' END", "flag IS DISTINCT FROM 'short'"),
                 (BINS.format("WHEN month >= 3 THEN"), "flag IS NOT NULL AND month > 0"),
             )
+        ),
+        pytest.param(
+            "(SELECT *, if(month < 1, 'excluded: short', 'included') AS flag FROM patients)",
+            *("month", "flag NOT LIKE 'excluded%'", "month > 0"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=InvalidRequestError, reason="LIKE is not evaluated"
+            ),
         ),
         ("patients", "month", "NOT (died AND month = 0)", "NOT died OR month > 0"),
         (
@@ -497,6 +513,7 @@ def test_exhaustive_case_needs_no_else(run_sql, time):
     [
         f"{STAYS} WHERE id IN (SELECT id FROM {STAYS} WHERE month > 0)",
         "(SELECT *, 1 AS version FROM patients) WHERE age < 80",
+        f"{STAYS[:-1]} HAVING max(if(length_of_stay < 3, 1, 0)) = 1)",
         FIRST_STAYS.format("length_of_stay >= 0 AND admit_date < DATE '2024-01-01'"),
         f"""{DATES_BY_ID.replace(" FROM", f", {YEARS} AS month FROM")} a WHERE EXISTS (FROM visits b
             WHERE b.patient_id = a.id AND b.admit_date > a.first + 30)""",

@@ -188,6 +188,14 @@ def test_an_entry_applies_to_a_key_that_a_constant_table_repeats(rows, assert_eq
     assert_equals_duckdb(f"SELECT b.years AS age, label, n FROM {rows}", keys={"age": [30, 40]})
 
 
+def test_a_constant_table_of_consecutive_bands_is_refused():
+    sql = f"""SELECT low AS age, sum(n) FROM ({BY_AGE})
+        JOIN (VALUES (0, 0), (1, 1), (2, 110)) t(low, high) ON age BETWEEN low AND high
+        GROUP BY 1"""
+    with pytest.raises(InvalidRequestError, match="both an output column and an input column"):
+        compile_sql(sql, keys={"age": [0, 1, 2]})
+
+
 def test_consecutive_values_of_a_constant_table_are_no_bands():
     sql = f"SELECT k AS age, sum(n) FROM range(3) t(k) JOIN ({BY_AGE}) ON age <= k GROUP BY 1"
     [table] = compile_sql(sql, keys={"age": [0, 1, 2]}).release.aggregate_tables
@@ -347,6 +355,11 @@ def check_range(sql, low, high):
         ("SELECT count(*), count_if(age BETWEEN $low AND $high) FROM visits", 18, 80),
         (f"{COUNT} WHERE sex = 'F' OR age BETWEEN $low AND $high", 18, 80),
         (f"SELECT sum(n) FROM ({BY_AGE}) WHERE age BETWEEN $low AND $high", 18, 80),
+        (
+            f"""FROM (FROM ({BY_AGE}) WHERE age BETWEEN $low AND $high)
+            JOIN (VALUES (20, 'a')) t(age, label) USING (age)""",
+            *(18, 80),
+        ),
         (f"{COUNT} UNION ALL {COUNT} WHERE age BETWEEN $low AND $high", 18, 80),
         (
             """SELECT count(*) FROM (SELECT patient_id FROM visits GROUP BY 1

@@ -1,5 +1,8 @@
 """Rewrites a test of a flag or label, such as `eligible = 1`, as the conditions that set it."""
 
+import functools
+from collections.abc import Callable
+
 from sqlglot import exp
 from sqlglot.optimizer.simplify import simplify
 
@@ -7,10 +10,15 @@ from riverbend.inference.case_coverage import is_exhaustive
 from riverbend.inference.sql_sources import resolve_column
 from riverbend.query.syntax.parsing import get_function_name, unwrap_parentheses
 
+# A condition, and whether it is negated.
+_Condition = tuple[exp.Expr, bool]
+# The condition of a branch, and its result.
+_Branch = tuple[exp.Expr, exp.Expr]
+
 
 def list_flag_conditions(
     test: exp.Expr, is_negated: bool, has_outer_joins: bool
-) -> list[tuple[exp.Expr, bool]] | None:
+) -> list[_Condition] | None:
     """Return the conditions of the CASE or IF that test reads, and whether test negates each.
 
     Return None unless the branch that a row takes decides whether it passes test.
@@ -18,26 +26,48 @@ def list_flag_conditions(
     if not isinstance(test, exp.Predicate) or test.find(exp.Query):
         return None
     operands = [item for item in test.iter_expressions() if item.find(exp.Column)]
-    branches = _list_branches(operands[0], has_outer_joins) if len(operands) == 1 else []
-    outcomes = [_evaluate_test(test, operands[0], result, is_negated) for _, result in branches]
-    if not outcomes or None in outcomes:
+    if len(operands) != 1:
         return None
-    return [
-        (branches[index][0], not outcome)
-        for index, outcome in enumerate(outcomes)
-        if any(later != outcome for later in outcomes[index + 1 :])
-    ]
+    flag = _resolve_value(operands[0], has_outer_joins)
+    evaluate = functools.partial(_evaluate_test, test, operands[0], is_negated)
+    if (name := get_function_name(flag)) in ("min", "max"):
+        flag = _resolve_value(flag.expressions[0], has_outer_joins)
+        results = [result for _, result in _list_branches(flag) if result.is_number]
+        extreme = (max if name == "max" else min)(
+            results, key=lambda r: float(r.sql()), default=None
+        )
+        # Only a test that the extreme result fails is a condition on all of a patient's rows.
+        if extreme is None or evaluate(extreme) is not False:
+            return None
+    conditions: list[_Condition] = []
+    is_decided = _list_branches(flag) and None not in _trace_outcomes(flag, evaluate, conditions)
+    return conditions if is_decided else None
 
 
-def _list_branches(node: exp.Expr, has_outer_joins: bool) -> list[tuple[exp.Expr, exp.Expr]]:
-    """Return each condition and result of the choice whose value node has, with its ELSE last."""
+def _trace_outcomes(
+    node: exp.Expr, evaluate: Callable[[exp.Expr], bool | None], conditions: list[_Condition]
+) -> set[bool | None]:
+    """Return the outcomes of the test for node's results, and append the deciding conditions."""
+    later: set[bool | None] = set()
+    for condition, result in reversed(_list_branches(node)):
+        outcomes = _trace_outcomes(unwrap_parentheses(result), evaluate, conditions)
+        conditions += ((condition, not item) for item in outcomes if (not item) in later)
+        later |= outcomes
+    return later or {evaluate(node)}
+
+
+def _resolve_value(node: exp.Expr, has_outer_joins: bool) -> exp.Expr:
+    """Return the definition of a column that has exactly one, or else node."""
     node = unwrap_parentheses(node)
     if isinstance(node, exp.Column):
         match [item for item in resolve_column(node, has_outer_joins) if not item.is_star]:
             case [definition]:
-                return _list_branches(definition, has_outer_joins)
-    if get_function_name(node) in ("min", "max"):
-        return _list_branches(node.expressions[0], has_outer_joins)
+                return _resolve_value(definition, has_outer_joins)
+    return node
+
+
+def _list_branches(node: exp.Expr) -> list[_Branch]:
+    """Return the branches of a choice, with its ELSE last."""
     if isinstance(node, exp.Cast) and node.to.is_type(*exp.DataType.INTEGER_TYPES):
         condition = unwrap_parentheses(node.this)
         if isinstance(condition, exp.Predicate | exp.Connector):
@@ -48,12 +78,7 @@ def _list_branches(node: exp.Expr, has_outer_joins: bool) -> list[tuple[exp.Expr
     default = node.args.get("default") or node.args.get("false")
     if default or not (isinstance(node, exp.Case) and is_exhaustive(node)):
         branches.append((exp.true(), default or exp.null()))
-    flat_branches: list[tuple[exp.Expr, exp.Expr]] = []
-    for condition, result in branches:
-        is_nested = isinstance(unwrap_parentheses(result), exp.Case | exp.If)
-        inner = _list_branches(result, has_outer_joins) if is_nested else []
-        flat_branches += [(condition, item) for _, item in inner] + inner or [(condition, result)]
-    return flat_branches
+    return branches
 
 
 def _is_null(node: exp.Expr) -> bool:
@@ -62,7 +87,7 @@ def _is_null(node: exp.Expr) -> bool:
 
 
 def _evaluate_test(
-    test: exp.Expr, operand: exp.Expr, result: exp.Expr, is_negated: bool
+    test: exp.Expr, operand: exp.Expr, is_negated: bool, result: exp.Expr
 ) -> bool | None:
     """Return whether a row passes test if operand is result, or None if that depends on the row."""
     if isinstance(test, exp.Is) and isinstance(test.expression, exp.Null):
@@ -73,14 +98,19 @@ def _evaluate_test(
         [other] = (item for item in test.iter_expressions() if item is not operand)
         if _is_null(other) or _is_null(result):
             return (_is_null(other) and _is_null(result)) != is_negated
-    if result.find(exp.Column) or (isinstance(test, exp.In) and not test.expressions):
+    if result.find(exp.Column):
         return None
     if _is_null(result):
         return False
     if isinstance(test, exp.In):
-        instance: exp.Expr = exp.or_(*map(result.eq, test.expressions), exp.false())
-    elif is_distinct_test:
-        instance = result.eq(other)
+        items = [result, *test.expressions]
+        if operand is not test.this or len(items) < 2:
+            return None
+        if not all(item.is_number or item.is_string for item in items):
+            return None
+        return (result.to_py() in (item.to_py() for item in items[1:])) != is_negated
+    if is_distinct_test:
+        instance: exp.Expr = result.eq(other)
     else:
         instance = test.copy()
         instance.set("negate", None)

@@ -14,7 +14,15 @@ from riverbend.model.expressions import (
     list_distinct_nodes,
 )
 from riverbend.model.parameter_ranges import ParameterRange
-from riverbend.model.relations import Filter, Join, Relation, UnionAll, get_inputs, walk_relation
+from riverbend.model.relations import (
+    Filter,
+    Group,
+    Join,
+    Relation,
+    UnionAll,
+    get_inputs,
+    walk_relation,
+)
 from riverbend.model.scalars import parse_scalar
 from riverbend.model.statistic import ParameterDomain
 from riverbend.query.analysis.unmatched_conditions import has_switch
@@ -85,12 +93,16 @@ def _list_required_tests(node: Relation) -> Iterator[Expression]:
         yield from _list_required_tests(child)
 
 
-def _list_cell_tests(node: Relation) -> Iterator[Expression]:
-    """Yield the filters of an output plan above its joins and unions, which every row must pass."""
+def _list_cell_tests(node: Relation, is_joined: bool = False) -> Iterator[Expression]:
+    """Yield the filters of an output plan without whose rows its result has no value."""
     if isinstance(node, Filter):
         yield from split_connective("and", node.condition)
-    if len(inputs := get_inputs(node)) == 1:
-        yield from _list_cell_tests(inputs[0])
+    # A total has a row even if its input has none.
+    if isinstance(node, UnionAll) or (is_joined and isinstance(node, Group) and not node.keys):
+        return
+    is_join = isinstance(node, Join)
+    for child in get_inputs(node)[:1]:
+        yield from _list_cell_tests(child, is_joined or is_join)
 
 
 def _walk_included_rows(root: Relation) -> list[Relation]:

@@ -7,6 +7,7 @@ shift such as `year + 1 AS year` merges no values, so each of its rows is comple
 from collections.abc import Callable, Collection
 
 from riverbend.model.expressions import (
+    COMPARISON_OPERATORS,
     TEXT,
     Column,
     Constant,
@@ -64,7 +65,8 @@ def find_banded_key(
 def _is_looked_up_band(key: DeclaredKey, value: Expression, relation: Relation) -> bool:
     """Return whether value is a constant table's column that lists most of the entry's values.
 
-    Consecutive values are no bands, and neither is a column that the SQL equates with a key.
+    A column that the SQL equates with a key is no band. Neither are consecutive values, unless
+    another constant column has their ends.
     """
     nodes, definitions = tuple(walk_relation(relation)), collect_definitions(relation)
     constants = {
@@ -78,11 +80,18 @@ def _is_looked_up_band(key: DeclaredKey, value: Expression, relation: Relation) 
     declared, inputs = set(key.values), key.domain.list_values(key.expression.type)
     if 2 * len(constants & declared) < len(declared) or (inputs and declared.issuperset(inputs)):
         return False
-    numbers = sorted(item for item in declared if isinstance(item, int))
-    if numbers and numbers[-1] - numbers[0] < len(numbers):
-        return False
     constant_columns = {c for node in nodes if isinstance(node, Values) for c in node.columns}
-    for test in list_distinct_nodes(*list_expressions(nodes)):
+    expressions = list_distinct_nodes(*list_expressions(nodes))
+    compared_columns = constant_columns & {
+        resolve_column(item, definitions)
+        for test in expressions
+        if isinstance(test, Operation) and test.operator in COMPARISON_OPERATORS
+        for item in list_distinct_nodes(test)
+    }
+    numbers = sorted(item for item in declared if isinstance(item, int))
+    if numbers and numbers[-1] - numbers[0] < len(numbers) and compared_columns <= {value}:
+        return False
+    for test in expressions:
         if isinstance(test, Operation) and test.operator == "equal":
             sides = {resolve_column(item, definitions) for item in test.arguments}
             others = (item for item in sides - constant_columns if get_column_names(item))
