@@ -35,3 +35,11 @@ def test_a_backup_is_refused_before_it_uses_the_reserve(create_cluster, tmp_path
         assert not list(directory.iterdir())
     limit_space(3 * state_bytes)
     create_backup(config, directory / "backup.tar")
+
+
+def test_a_backup_is_written_to_a_file_system_without_a_size(create_cluster, tmp_path, monkeypatch):
+    cluster = create_cluster(hospital_count=1)
+    cluster.stop("hub-1")
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(total=0, free=0))
+    create_backup(cluster.load_node_config("hub-1"), tmp_path / "backup.tar")
+    assert (tmp_path / "backup.tar").stat().st_size

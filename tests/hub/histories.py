@@ -44,7 +44,7 @@ class ScriptedHospital:
         self._hub, self._network, self.name = network.hub, network, name
         self.credentials = network.issue_credentials(f"{name}-1", "owner", name)
         self.dataset, self.ledger, self.session = f"{name}/visits", [None], None
-        self.network_records = NetworkRecords()
+        self.network_records, self.is_restored = NetworkRecords(), False
         # What it returns in a sync, by id. A record has its partial only once that is accepted.
         self.requests, self.records = {}, {}
         self.partials = {}
@@ -60,7 +60,7 @@ class ScriptedHospital:
         is_history_lost = position < self._acknowledged_position
         self.network_records = self.call(
             hub_calls.ExchangeNetworkRecords(
-                self.session.number, self.network_records, is_history_lost
+                self.session.number, self.network_records, is_history_lost, False, self.is_restored
             )
         )
         return position

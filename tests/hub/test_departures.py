@@ -331,3 +331,39 @@ def test_an_erased_hub_takes_durable_memberships_for_certain(network):
     network.restore("empty")
     network.sync("bc")
     network.publish_revocations("rika")
+
+
+def test_a_removal_that_is_not_durable_does_not_lower_the_quorum(network):
+    network.pull_work()
+    network.backups["before the removal"] = network.hub.create_backup()
+    network.b.session = network.c.session = None
+    with pytest.raises(UnavailableError, match="too few hospitals have stored"):
+        network.set_membership("c", is_removed=True)
+    network.pull_work()
+    network.restore("before the removal")
+    network.sync("bc")
+    network.publish_revocations("rika")
+    network.restore("empty")
+    network.sync("a")
+    assert "only 1 of 3 hospitals" in network.hub.get_warnings()[0]
+    network.sync("b")
+    assert not any("of 3 hospitals" in warning for warning in network.hub.get_warnings())
+
+
+@pytest.mark.parametrize("restored_names", ["a", "abc"])
+def test_a_restored_hospital_does_not_count_toward_the_quorum(network, restored_names):
+    network.pull_work()
+    network.restore("empty")
+    for name in restored_names:
+        network.hospitals[name].is_restored = True
+    network.sync("ab")
+    # A later session returns only the records that the hub has sent since the restore.
+    network.a.is_restored = False
+    network.sync("a")
+    assert "of 3 hospitals" in network.hub.get_warnings()[0]
+    network.sync("c")
+    assert network.hub.get_warnings() == []
+    network.b.is_restored = False
+    network.restore("empty")
+    network.sync("ab")
+    assert not any("of 3 hospitals" in warning for warning in network.hub.get_warnings())

@@ -364,3 +364,10 @@ def test_a_deposed_leader_does_not_declare_a_loss_again():
     refusal = owner.apply(commands.StartSession, b"deposed", bytes(32), loss, [], previous_id)
     assert isinstance(refusal, ConflictError)
     assert (owner.state.session_id, owner.state.ledger.position) == (b"new", position)
+
+
+@pytest.mark.parametrize("is_hub_later", [False, True])
+def test_a_backup_that_follows_a_loss_wins_over_an_earlier_image(is_hub_later):
+    own_state, hub_state = ("rebooted", "lost") if is_hub_later else ("lost", "rebooted")
+    copies = recovery.Copies(own_state, 9, 9, hub_state, 9, 2, not is_hub_later, is_hub_later)
+    assert recovery.should_adopt(copies) == is_hub_later

@@ -4,6 +4,7 @@ A failed write of those ends the process, so one copy that fills every disk woul
 """
 
 import shutil
+import sys
 from pathlib import Path
 
 from riverbend.system.errors import ConflictError
@@ -15,6 +16,9 @@ MAX_RESERVE_BYTES = 256 * 2**20
 def _measure_space(directory: Path) -> tuple[int, int]:
     """Return the free and the reserved bytes of the file system of directory."""
     usage = shutil.disk_usage(directory)
+    if not usage.total:
+        # statvfs reports 0 blocks for ramfs, and for a FUSE file system without statfs.
+        return sys.maxsize, 0
     return usage.free, min(MAX_RESERVE_BYTES, usage.total // 4)
 
 

@@ -400,6 +400,8 @@ class ExchangeNetworkRecords(Call[NetworkRecords], frozen=True):
     is_history_lost: bool = False
     # True if the ledger is unconfirmed, and continues only because the hub shows no loss.
     assumes_no_loss: bool = False
+    # True if records come from a backup or an empty disk.
+    is_restored: bool = False
 
 
 class ListReceipts(Call[list[tuple[Count, Signed]]], frozen=True):

@@ -154,6 +154,7 @@ class ReturnApi:
             call.assumes_no_loss,
             departures=records.departures,
             uncertain_names=records.uncertain_names,
+            is_restored=call.is_restored,
         )
         for signed in records.memberships:
             with _skip_invalid_record(caller):

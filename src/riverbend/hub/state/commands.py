@@ -277,6 +277,7 @@ class MergeNetworkRecords(Command, frozen=True):
     catalogs: list[StoreCatalog] = []
     departures: dict[Name, Departure] = {}
     uncertain_names: list[Name] = []
+    is_restored: bool = False
 
 
 class ReopenRun(FencedCommand, frozen=True):

@@ -54,6 +54,8 @@ class OwnerRecord(msgspec.Struct, array_like=True):
     reopened_request_ids: list[str] = []
     # As removal_version, for its admission or its first sync.
     admission_version: int = 0
+    # Whether it returned the NetworkRecords of a backup or an empty disk, until there is a quorum.
+    has_restored_records: bool = False
 
 
 def rank_membership(membership: MembershipDocument) -> tuple[int, bool]:

@@ -55,7 +55,8 @@ class LedgerSync:
         previous_id = self._state.session_id
         copies, hub_records = await self._compare_copies(session)
         records = self._state.read_network_records()
-        flags = (copies.lacks_receipts(), recovery.assumes_no_loss(copies))
+        is_restored = copies.own_state in ("lost", "new")
+        flags = (copies.lacks_receipts(), recovery.assumes_no_loss(copies), is_restored)
         call = hub_calls.ExchangeNetworkRecords(session.number, records, *flags)
         # The revocation list must be in force before the ledger is confirmed.
         await self.store_network_records(await self._link.call_hub(call))

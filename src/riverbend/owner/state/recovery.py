@@ -89,10 +89,10 @@ def should_adopt(copies: Copies) -> bool:
         may_be_current = copies.lacks_receipts() and (
             copies.hub_state != "confirmed" or copies.own_state == "confirmed"
         )
-        # A backup may be of a history that has ended, however long it is. It yields to a copy that
-        # was not restored, and to a branch that has continued after a loss.
-        own_rank = (copies.own_state != "lost", copies.has_own_loss, copies.own_position)
-        hub_rank = (copies.hub_state != "lost", copies.has_hub_loss, copies.hub_position)
+        # A backup may be of a history that has ended, however long it is. So may a disk image.
+        # A branch that has continued after a loss wins, and otherwise a copy that was not restored.
+        own_rank = (copies.has_own_loss, copies.own_state != "lost", copies.own_position)
+        hub_rank = (copies.has_hub_loss, copies.hub_state != "lost", copies.hub_position)
         has_branch = copies.hub_position > copies.common_position
         return has_branch and (not may_be_current or hub_rank > own_rank)
     # Otherwise a copy that is not current can have only uncommitted receipts beyond the ledger.

@@ -156,6 +156,7 @@ class Generations:
         for name, previous in zip(uncertain_names, previous_memberships, strict=True):
             if name not in known_names or owners.find_membership(name) != previous:
                 owners.mark_uncertain(name)
+        record.has_restored_records |= command.is_restored and not record.has_returned_records
         record.has_returned_records = True
         # Any other hospital's list has no revocation that the hub had lost.
         is_lost = record.copy_state == "lost"

@@ -69,9 +69,15 @@ class MembershipRecovery:
                 for signed, _ in valid_candidates:
                     owners.merge_membership(signed)
             owners.unsaved_names.add(name)
-        if records and not self.find_quorum_error():
+        restored_names = [
+            name for name in owners.records if owners.records[name].has_restored_records
+        ]
+        if (records or restored_names) and not self.find_quorum_error():
             for _, record in records:
                 record.membership_candidates = []
+            for name in restored_names:
+                owners.records[name].has_restored_records = False
+                owners.unsaved_names.add(name)
 
     def _is_removal_provisional(self, owner: str) -> bool:
         candidates = self._owners.records[owner].membership_candidates
@@ -90,19 +96,24 @@ class MembershipRecovery:
         """Return an error until half of the members have returned their records after a loss.
 
         More than half have stored each acknowledged revocation and membership. A provisional
-        removal does not lower the count, since a revoked admin can make it. A hospital
-        whose admission is not durable counts only while it is absent.
+        removal does not lower the count, since a revoked admin can make it. Neither does one that
+        is not durable, since a lost history may have lacked it. A hospital whose admission is not
+        durable counts only while it is absent. A restored one counts only once none is absent.
         """
         records = self._owners.records
         names = {*self._owners.list_members(), *filter(self._is_removal_provisional, records)}
+        names.update(self._owners.list_unstored_removals())
         names.difference_update(self._owners.list_new_members())
         is_lost = any(map(self._owners.is_copy_lost, names))
-        returned_count = sum(records[name].has_returned_records for name in names)
-        if not is_lost or 2 * returned_count >= len(names) or self.is_list_current():
+        returned = [records[name] for name in names if records[name].has_returned_records]
+        returned_count = sum(not record.has_restored_records for record in returned)
+        has_quorum = 2 * returned_count >= len(names) or len(returned) == len(names)
+        if not is_lost or has_quorum or self.is_list_current():
             return None
+        note = "" if returned_count == len(returned) else " (not counting those that were restored)"
         return UnavailableError(
             f"only {returned_count} of {len(names)} hospitals have connected since the hub lost "
-            "part of its history, so it may lack a certificate revocation or a removal; if half "
-            "of them will not return, the admin can publish the list of `riverbend certificate "
-            f"revoke --generation {self._store.get_setting('generation')}`"
+            f"part of its history{note}, so it may lack a certificate revocation or a removal; if "
+            "half of them will not return, the admin can publish the list of `riverbend "
+            f"certificate revoke --generation {self._store.get_setting('generation')}`"
         )
