@@ -9,9 +9,10 @@ The fix of [the opposite case](rebooted-ledger-adopts-ended-history.md) preferre
 
 ## Fix
 
-The rule is now symmetric. A copy that was not restored wins. Among equals, a branch with a `LossEntry` after the fork wins, since only a loss starts a later branch. Length decides last.
+The rule is now symmetric. A branch with a `LossEntry` after the fork wins, since only a loss starts a later branch. Among equals, a copy that was not restored wins. Length decides last.
+The first version had [those two rules in the other order](disk-image-replaces-newest-backup.md).
 
-The second rule is needed for this bug too. The hospital tells the hub of its missing receipts before it adopts anything, so after a crash in between, both copies count as lost.
+The first rule is needed for this bug too. The hospital tells the hub of its missing receipts before it adopts anything, so after a crash in between, both copies count as lost.
 The debits and blocks of the other branch are repeated as before.
 
 ## Tests
