@@ -19,5 +19,5 @@ Leaving the dataset out would give the run's key another question than its repet
 
 **Rejected.** Omitting a silent hospital's debits at once skips the check during every election.
 
-**Test.** The tests of a hospital that is down in `tests/promises/test_wasted_charges.py`, of which one is an expected failure, and
+**Test.** The tests of a hospital that is down in `tests/promises/test_wasted_charges.py`, of which two are expected failures (the refusal, and the decline after a return), and
 `test_only_a_plain_run_is_stalled_at_a_silent_hospital` in `tests/hub/test_reservations.py`.

@@ -355,6 +355,17 @@ def test_open_runs_of_a_hospital_that_is_down_refuse_no_margin(cluster, rika, ow
     assert {rika.wait_for_result(run.id).state for run in runs} == {"complete"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a check omits stalled plain runs")
+def test_hospital_that_returns_declines_no_run_after_a_check(cluster, rika, owner):
+    request = approve_request(cluster, rika)
+    set_request_cap(owner, rika, "1")
+    with stop_groups(cluster, "hospital-01"), contextlib.suppress(OverloadedError):
+        runs = [rika.submit_run(request.id, deadline_seconds=300)]
+        runs.append(rika.submit_run(request.id, margin=50, reuse=False, deadline_seconds=8))
+    exclusions = [rika.wait_for_result(run.id).excluded for run in runs]
+    assert not any(exclusions), exclusions
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no run may pass a checked one")
 def test_checked_runs_of_a_hospital_that_is_down_refuse_no_margin(
     cluster, rika, owner, monkeypatch
