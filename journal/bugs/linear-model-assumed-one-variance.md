@@ -21,4 +21,5 @@ the recommended cohort rose from 66,000 to 100,000 and from 37,000 to 42,000. Wi
 **Test.** `test_linear_variance_follows_the_variance_of_each_group` in `tests/inference/test_model_coverage.py`,
 `test_linear_model_of_an_earlier_release_is_read_but_needs_revision` in `tests/inference/test_regression.py`, and
 `test_linear_model_with_one_round_is_resubmitted_with_two` in `tests/inference/test_fits.py`.
-The test of a linear model near its noise now takes 1,500 fits and not 400. Its limit of 90% failed by chance on 38 estimates, where 10,000 fits covered 96%.
+The test of a linear model near its noise now takes 1,500 fits and not 400. Its limit of 90% failed by chance on 38 estimates, and on the 28 of the first 400 fits, where 10,000 fits covered 96%. An independent model tester got 94.9% on unused seeds, and 69% from a mutant.
+Another found intervals about 2.6 times as wide as before at 2,090 patients and epsilon 5, in two fits each, so a small cohort pays more than the added noise suggests.

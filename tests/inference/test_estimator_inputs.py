@@ -329,6 +329,7 @@ def test_noise_of_a_mean_near_its_bound_is_covered():
                 ("CASE WHEN month < 3 THEN 1 ELSE 0 END", "flag > 0"),
                 ("if(month < 3, 1, 0)", "flag <> 0"),
                 ("(month < 3)::INT", "0 < flag"),
+                ("if(month < 3, 1, 0)", "flag IN ('1')"),
                 ("(month < 3)::INT + 0", "flag NOT IN (0)"),
                 ("CASE month // 3 WHEN 0 THEN 2 ELSE 0 END", "flag NOT IN (0)"),
                 ("if(age < 18, 'minor', CASE WHEN month > 2 THEN 'long' END)", "flag IS NULL"),

@@ -1,6 +1,7 @@
 """Tells when a hospital may declare a loss, and which requests have really lost a vote.
 
-Each excuse begins with faults that the simulation has injected, and ends at the next sync.
+Each excuse begins with faults that the simulation has injected. Most end at the next sync, but a
+lost vote and a loss that no hospital has declared yet stay.
 """
 
 from typing import NamedTuple

@@ -106,7 +106,7 @@ def _evaluate_test(
         items = [result, *test.expressions]
         if operand is not test.this or len(items) < 2:
             return None
-        if not all(item.is_number or item.is_string for item in items):
+        if not (all(item.is_number for item in items) or all(item.is_string for item in items)):
             return None
         return (result.to_py() in (item.to_py() for item in items[1:])) != is_negated
     if is_distinct_test:
