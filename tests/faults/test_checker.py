@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.faults import history as model
+from tests.faults.checker.budgets import list_earliest_times
 from tests.faults.checker.index import find_regression
 from tests.faults.checker.report import Report
 
@@ -703,3 +704,13 @@ def test_every_rule_has_a_bad_history():
     source = "".join(path.read_text() for path in Path(__file__).parent.glob("checker/*.py"))
     rules = set(re.findall(r'yield Violation\(\s*"(\w+)"', source))
     assert rules == {rule for rule, _ in BAD_HISTORIES}
+
+
+def test_the_first_policy_precedes_a_later_change_to_the_same_limit():
+    policy = model.PolicyChange(position=2, year=YEAR, limit=EPSILON, escrow_window=EPSILON)
+    entries = [model.DataOwnerListing(position=1, name="dana"), policy, replace(policy, position=3)]
+    change = model.BudgetChange(dataset=FIRST, limit=EPSILON, **build_interval(7))
+    index = types.SimpleNamespace(budget_operations={FIRST: [change]})
+    log = types.SimpleNamespace(dataset=FIRST, ledger=types.SimpleNamespace(entries=entries))
+    times = list_earliest_times(index, log)
+    assert times[2] < times[3] == 7

@@ -192,11 +192,16 @@ def list_earliest_times(index, log):
     for item in index.budget_operations.get(log.dataset, ()):
         if isinstance(item, history.BudgetChange):
             change_times[item.limit].append(item.invoked_at)
+    # The setup's policy has no BudgetChange, and follows the setup's data owners.
+    entries = (
+        item for item in log.ledger.entries if not isinstance(item, history.DataOwnerListing)
+    )
+    first_entry = next(entries, None)
 
     def get_earliest_time(entry):
         if isinstance(entry, history.Hold) and entry.run_id in index.runs:
             return index.runs[entry.run_id].submitted_at
-        if isinstance(entry, history.PolicyChange) and entry is not log.ledger.entries[0]:
+        if isinstance(entry, history.PolicyChange) and entry is not first_entry:
             return min(change_times[entry.limit], default=-math.inf)
         return -math.inf
 
