@@ -120,7 +120,7 @@ class InProcessHub:
         blobs = {path.name: path.read_bytes() for path in self.blob_directory.iterdir()}
         return Backup(self._database.serialize("main"), blobs)
 
-    def restore(self, backup, is_history_lost=True, begins_epoch=True):
+    def restore(self, backup, is_history_lost=True, begins_epoch=True, replayed_commands=()):
         """Start a new process on the disks of backup."""
         start_time = self.loop.time() if self.loop else 1000.0
         self.close()
@@ -142,12 +142,16 @@ class InProcessHub:
                 bind_socket=lambda *_: None,
             ),
         ):
-            self.loop.run_until_complete(self._start_node(is_history_lost, begins_epoch))
+            self.loop.run_until_complete(
+                self._start_node(is_history_lost, begins_epoch, replayed_commands)
+            )
 
-    async def _start_node(self, is_history_lost, begins_epoch):
+    async def _start_node(self, is_history_lost, begins_epoch, replayed_commands):
         self._node = HubNode(None, self._config)
         self.replica = self._node.replica
         self._node.state.open(self._database)
+        for index, command in replayed_commands:
+            self._node.state.apply(index, command)
         if begins_epoch:
             self._node.state.begin_epoch(is_history_lost)
         await self._node.start_serving()

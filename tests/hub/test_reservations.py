@@ -167,3 +167,22 @@ def test_reservations_keep_their_order_across_a_restart(network):
     assert all(item.is_same_request for item in network.call(fit_call).open_debits)
     debits = network.hub.loop.run_until_complete(reply).open_debits
     assert [item.epsilon_sum for item in debits] == [sum(dict(rounds).values())] * 2
+
+
+def test_a_replayed_last_round_precedes_a_waiting_run(network):
+    other_id, rounds = network.request_id, integrate_model(network)
+    start_round(network, *rounds[0], deadline_milliseconds=1000)
+    network.hub.run_for(30)
+    network.pull_work()
+    backup, commands = network.hub.create_backup(), network.hub.replica.commands
+    backup_index = len(commands)
+    network.call(ReserveDebits(network.request_id, dict(rounds[-1:]), DATASETS))
+    later_call = ReserveDebits(other_id, {"later": 1}, DATASETS)
+    later_call = replace(later_call, rank=network.call(later_call).rank)
+    start_round(network, *rounds[-1], deadline_milliseconds=60_000)
+    expected = [item.epsilon_sum for item in network.call(later_call).open_debits]
+    assert expected == [rounds[-1][1]] * 2
+    replayed_commands = list(enumerate(commands, 1))[backup_index:]
+    network.hub.restore(backup, begins_epoch=False, replayed_commands=replayed_commands)
+    network.hub.replica.commands[:0] = commands
+    assert [item.epsilon_sum for item in network.call(later_call).open_debits] == expected

@@ -108,7 +108,7 @@ class ReservationTable:
         self._last_index = 0
         # When this process first applied a command that was not replayed.
         self._start_time = 0.0
-        # Each is by run id. A running run that came with a snapshot has rank 0.
+        # Each is by run id. A running run that came with a snapshot or was replayed has rank 0.
         self._reserved_runs: dict[str, _ReservedRun] = {}
         self._running_ranks: dict[str, int] = {}
         self._running_debits: dict[str, _Debit] = {}
@@ -125,15 +125,19 @@ class ReservationTable:
         """Note that run has entered a phase."""
         if run.phase == Phase.RUNNING:
             reserved = self._reserved_runs.pop(run.id, None)
-            self._running_ranks[run.id] = reserved.rank if reserved else self._last_index + 1
-            if not (reserved or run.is_resumed) and self._proposer.get_incarnation():
+            is_replayed = not self._proposer.get_incarnation()
+            # The reservation of a replayed admission is unknown, and may precede any other.
+            default_rank = 0 if is_replayed else self._last_index + 1
+            self._running_ranks[run.id] = reserved.rank if reserved else default_rank
+            if not (reserved or run.is_resumed or is_replayed):
                 self._plain_run_ids.add(run.id)
         else:
             self._plain_run_ids.discard(run.id)
             rank = self._running_ranks.pop(run.id, None)
             self._running_debits.pop(run.id, None)
-            if rank and run.phase == Phase.CLOSED and set(run.answers) & set(RETRIED_REASONS):
-                self._reserve_retry(run, rank)
+            is_closed = rank is not None and run.phase == Phase.CLOSED
+            if is_closed and set(run.answers) & set(RETRIED_REASONS):
+                self._reserve_retry(run, rank or self._last_index + 1)
 
     def _reserve_retry(self, run: Run, rank: int) -> None:
         """If run is a later round of a fit, let its retry keep rank for those who missed it."""
