@@ -186,3 +186,19 @@ def test_a_replayed_last_round_precedes_a_waiting_run(network):
     network.hub.restore(backup, begins_epoch=False, replayed_commands=replayed_commands)
     network.hub.replica.commands[:0] = commands
     assert [item.epsilon_sum for item in network.call(later_call).open_debits] == expected
+
+
+def test_reservations_keep_their_order_across_an_outage_that_exceeds_the_lease(network):
+    other_id, rounds = network.request_id, integrate_model(network)
+    calls = [
+        ReserveDebits(network.request_id, dict(rounds), DATASETS),
+        ReserveDebits(other_id, {"later": 1}, DATASETS),
+    ]
+    fit_call, later_call = (replace(call, rank=network.call(call).rank) for call in calls)
+    start_round(network, *rounds[0], deadline_milliseconds=60_000)
+    network.hub.run_for(RESERVATION_LEASE_SECONDS + 2)
+    reply = network.hub.start_call(network.rika, later_call)
+    network.hub.run_for(RESERVATION_LEASE_SECONDS / 4)
+    network.call(fit_call)
+    debits = network.hub.loop.run_until_complete(reply).open_debits
+    assert [item.epsilon_sum for item in debits] == [sum(dict(rounds).values())] * 2

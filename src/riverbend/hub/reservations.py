@@ -106,8 +106,9 @@ class ReservationTable:
         self._listings = Listings(state)
         self._get_time = asyncio.get_running_loop().time
         self._last_index = 0
-        # When this process first applied a command that was not replayed.
-        self._start_time = 0.0
+        # When this process first applied a command that was not replayed, or that followed an
+        # outage in which leases expired, and when it applied the last one.
+        self._start_time = self._last_command_time = 0.0
         # Each is by run id. A running run that came with a snapshot or was replayed has rank 0.
         self._reserved_runs: dict[str, _ReservedRun] = {}
         self._running_ranks: dict[str, int] = {}
@@ -161,6 +162,10 @@ class ReservationTable:
         now, datasets = self._get_time(), frozenset(command.datasets)
         self._start_time = self._start_time or now
         runs = {key: item for key, item in self._reserved_runs.items() if item.expiry_time > now}
+        may_follow_outage = now - self._last_command_time > RESERVATION_LEASE_SECONDS / 2
+        if may_follow_outage and len(runs) < len(self._reserved_runs):
+            self._start_time = now
+        self._last_command_time = now
         ranks = {runs[run_id].rank for run_id in command.epsilons if run_id in runs}
         ranks |= {command.rank} - {0}
         # A renewal replaces the whole reservation, which so stays within one run or one fit.
@@ -209,7 +214,7 @@ class ReservationTable:
         return datasets, self._sum_open_debits(command), reserved.rank if reserved else 0
 
     def _may_lack_fit(self) -> bool:
-        """Tell whether a fit with an open round may not have renewed since this process started."""
+        """Tell whether a fit with an open round may not have renewed since _start_time."""
         if self._get_time() > self._start_time + RESERVATION_LEASE_SECONDS / 2:
             return False
         known_keys = {item.debit[:2] for item in self._reserved_runs.values()}
