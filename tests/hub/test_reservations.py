@@ -202,3 +202,15 @@ def test_reservations_keep_their_order_across_an_outage_that_exceeds_the_lease(n
     network.call(fit_call)
     debits = network.hub.loop.run_until_complete(reply).open_debits
     assert [item.epsilon_sum for item in debits] == [sum(dict(rounds).values())] * 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only memory records that a run had no check"
+)
+def test_a_plain_run_at_a_silent_hospital_is_stalled_after_a_restart(network, request_ids):
+    network.start_run()
+    network.restart_process()
+    for _ in range(4):
+        network.hub.run_for(hub_calls.OWNER_SILENCE_SECONDS / 2)
+        network.a.report()
+    assert reserve_debits(network, request_ids[0], {"key": 1})["b/visits"].is_stalled

@@ -140,3 +140,26 @@ def test_run_records_are_committed_in_bounded_entries_and_survive_a_failed_commi
             assert max(len(encode(batch)) for batch in batches) < 2**20
 
     asyncio.run(check())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a backlog becomes overdue all at once"
+)
+def test_an_overdue_serial_backlog_leaves_time_for_another_researcher():
+    async def count_preceding_holds():
+        async with submit_holds(1, 1, {}, 0) as (_, queue, results, batches):
+            await results[0]
+            hold = batches[0].holds[0]
+
+            def submit_hold(run_id, researcher, submitted_at, deadline_seconds):
+                terms = replace(hold.terms, run_id=run_id, researcher=researcher)
+                deadline = submitted_at + deadline_seconds
+                return queue.submit_hold(replace(hold, terms=terms), submitted_at, deadline)
+
+            for index in range(100):
+                submit_hold(f"burst-{index}", "first", 0, 120)
+            result = submit_hold("single", "second", 31, 16)
+            return [item.result for item in queue._holds.list_items()].index(result)
+
+    # At 2 holds per second, 62 are committed in the first 31 s and 32 within the deadline.
+    assert asyncio.run(count_preceding_holds()) < 62 + 32
