@@ -41,7 +41,8 @@ async def submit_holds(hold_count, epsilon, parameters, escrow_allowance=None):
     task, results = asyncio.create_task(queue.commit_batches()), []
     for index in reversed(range(hold_count)):
         hold = replace(owner.build_hold(str(index), epsilon), parameters=parameters)
-        results.insert(0, queue.submit_hold(hold, submitted_at=index, deadline=math.inf))
+        # The interval exceeds the serial delay of 1 s per hold, which would reorder the holds.
+        results.insert(0, queue.submit_hold(hold, submitted_at=2 * index, deadline=math.inf))
     yield owner.state, queue, results, batches
     task.cancel()
 
@@ -106,8 +107,9 @@ def test_a_backlog_behind_a_full_window_is_ranked_only_when_a_hold_can_proceed()
             hold = batches[0].holds[0]
 
             def submit_hold(**terms):
+                # It ranks before the waiting holds, including its serial delay.
                 return queue.submit_hold(
-                    replace(hold, terms=replace(hold.terms, **terms)), 0, math.inf
+                    replace(hold, terms=replace(hold.terms, **terms)), -10, math.inf
                 )
 
             with mock.patch.object(FairQueue, "list_items") as list_items:
@@ -158,8 +160,8 @@ def test_an_overdue_serial_backlog_leaves_time_for_another_researcher():
 
             for index in range(100):
                 submit_hold(f"burst-{index}", "first", 0, 120)
-            result = submit_hold("single", "second", 31, 16)
+            result = submit_hold("single", "second", 35, 16)
             return [item.result for item in queue._holds.list_items()].index(result)
 
-    # At 2 holds per second, 62 are committed in the first 31 s and 32 within the deadline.
-    assert asyncio.run(count_preceding_holds()) < 62 + 32
+    # The burst has 85 s left, so not all of it has to precede a run with a deadline of 16 s.
+    assert asyncio.run(count_preceding_holds()) < 100
