@@ -14,3 +14,4 @@ while a fit has an open round and no reservation, for at most 7.5 s.
 **What remains.** A fit that is between two rounds at that moment, or a margin that waits, is not counted until its next call.
 
 **Test.** `test_reservations_keep_their_order_across_a_restart` in `tests/hub/test_reservations.py`.
+`tests/hub/test_reservation_gaps.py` shows the fit between two rounds as an expected failure, after a restart and after an outage that exceeds the lease.
