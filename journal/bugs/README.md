@@ -5,10 +5,12 @@
 - [After a reboot of the whole hub, an absent hospital blocked work even once it was removed](absent-hospital-after-hub-reboot.md)
 - [After a hub restore, an absent hospital let a result change, a removed member take part and `max_runs` be passed](absent-hospital-after-hub-restore.md)
 - [The slow clock of an absent hub replica closed a run early](absent-slow-clock-closes-run.md)
+- [A restored hub opened without an acknowledged certificate revocation](acknowledged-revocation-misses-quorum.md)
 - [An added identifier changed which tied row is first](added-identifier-changes-ties.md)
 - [A hub that had just grown to 4 voters lost results with 2 disks](added-voter-lacks-blobs.md)
 - [Changing all addresses stranded a learner](address-change-strands-learner.md)
 - [The hub refused runs for a silent hospital, and counted open runs twice](admission-refuses-runs-that-fit.md)
+- [After a power loss between `group add` and `group remove`, the advice named an address that was taken](advice-names-a-taken-address.md)
 - [A repetition that the message called safe paid twice, and `catalog refresh` ran any request](advised-repetition-pays-twice.md)
 - [On contended cores, answer time reveals a covered patient](answer-time-contended-cores.md)
 - [Answer time reveals a patient whom an import admits](answer-time-large-patient.md)
@@ -19,20 +21,26 @@
 - [A restored hub computed a run whose admission its backup held uncommitted, and passed `max_runs`](backup-commits-refused-admission.md)
 - [A restored hub served a delivery that its backup held uncommitted and its history had refused](backup-commits-refused-delivery.md)
 - [A hub backup from during a removal turned `rejected` into `integrated`](backup-during-removal-reverses-outcome.md)
+- [`node backup` could take the last byte of a node's disk](backup-fills-data-disk.md)
 - [A hub backup could keep a refused envelope](backup-keeps-refused-envelope.md)
 - [A hub backup of an abandoned history turned a result that was read into `failed`](backup-of-abandoned-history.md)
 - [A backup from a lost history loses a later result](backup-of-lost-admission.md)
+- [`node backup` refused a file system that reports no size](backup-refuses-sizeless-file-system.md)
 - [At an epsilon above 50, noise alone could make a result say "biased"](bias-claim-at-small-scales.md)
 - [Rows cut off from a few patients move a total beyond its interval (open)](bias-outside-intervals.md)
 - [The blocking client was not thread-safe, and a callback could deadlock it](blocking-client-threads.md)
+- [A bound key named its failed check for good](bound-key-returns-its-check.md)
 - [A bounded mean across patients was refused as an overflow](bounded-mean-refused.md)
 - [With default settings, healthy hospitals missed the deadline in up to half of a burst's runs](burst-spends-timing-evidence.md)
+- [A catalog's exact count had a wide interval, and a whole prefix an open one](catalog-intervals-too-wide.md)
 - [Queries of a catalog silently omitted patients and hospitals](catalog-omits-patients.md)
 - [An old catalog stayed in force after a fast clock, or replaced a later one after a hub restore](catalog-ranked-by-wall-clock.md)
 - [A chart drew an estimate at its bound as its most precise point](chart-hides-bound.md)
 - [The history checker dated an epoch at its fault](checker-dates-an-epoch-at-its-fault.md)
+- [The history checker reported valid budget reads after a restore](checker-dates-first-policy-late.md)
 - [The simulator reported an integration "after an acknowledged rejection"](checker-repeats-outcome-check.md)
 - [The checkers excused every result of a restored hospital](checkers-excuse-restored-hospitals.md)
+- [A long queue refused a key's binding, and so hid a free result or a paid one](checks-refused-as-overloaded.md)
 - [A list of codes or a large result blocked the client](client-blocks-on-lists-and-results.md)
 - [A client with 1,000 unread runs no longer resumed its own](client-forgets-its-runs.md)
 - [A clock that jumped a year for seconds gave a second budget](clock-jump-renews-budget.md)
@@ -44,16 +52,19 @@
 - [Concurrent backups to one path overwrote each other](concurrent-backups-overwrite.md)
 - [Two concurrent fits of one client each passed the check of the budgets](concurrent-fits-waste-rounds.md)
 - [1,650 connected researchers stopped the hub](connections-exhaust-descriptors.md)
+- [The console offered reuse for a model, and charged in full](console-offers-reuse-for-fits.md)
+- [Five reported faults of the console remained after the first fixes](console-omits-state-and-noise.md)
 - [The console charged again after Back, and stated untrue things](console-repeated-charge-and-messages.md)
 - [After Back, ticks moved to other requests](console-selection-after-back.md)
 - [A stale tab, Back or "Send it again" undid a newer policy](console-stale-policy.md)
 - [The bound on memory omitted the lookup tables of each constant row](constant-join-table-memory.md)
+- [A continued fit wasted rounds, and a margin could hide a paid step](continued-operations-misstate-charges.md)
 - [Correcting a slow hub clock across a restart of the whole hub closed open runs early](corrected-clock-closes-run-early.md)
 - [A corrected export did not get `belongs_to_patient` back](corrected-import-keeps-lost-key.md)
 - [Queued runs of many costly statistics blocked a leader's event loop](costly-backlog-blocks-leader.md)
 - [Padding excluded an idle hospital from costly runs](costly-runs-exclude-hospital.md)
 - [A count of the cells in a subquery was refused as too large](count-of-cells-refused.md)
-- [A Cox model was biased with times in years, and when nearly all patients had the event](cox-model-biased-under-noise.md)
+- [A Cox model was biased with times in years, and when nearly all patients had the event (partly open)](cox-model-biased-under-noise.md)
 - [A formula after a semicolon or a tab reached a CSV file](csv-formula-after-separator.md)
 - [Every CSV import was refused under Python 3.11.2](csv-under-debian-python.md)
 - [Damaged copies of a blob counted as good, and were never repaired or dropped](damaged-blob-copies.md)
@@ -62,6 +73,7 @@
 - [Any exception that depended on the data was a free, exact bit](data-dependent-errors.md)
 - [A data frame as a list parameter paid for its column names](data-frame-as-list.md)
 - [A data frame merged 17-digit keys beside a NULL key](data-frame-rounds-keys.md)
+- [Two tests of the debit queue hung with an allowance of 0](debit-queue-tests-hang.md)
 - [An entry of `[keys]` dropped the rows of another column](declaration-applies-to-other-column.md)
 - [A hub restore lost a result that listed a hospital as `restored`](decline-restored-loses-result.md)
 - [Reading a paid result raised RecursionError](deep-output-plan.md)
@@ -69,19 +81,27 @@
 - [A paused replica undid a later `group add` or `group remove`](delayed-group-change.md)
 - [A paused hub replica undid an acknowledged removal or admission](delayed-membership-change.md)
 - [A hospital that had left blocked a restored hub for good](departed-hospital-blocks-a-restored-hub.md)
+- [A deposed leader declared a loss a second time](deposed-leader-repeats-loss.md)
+- [A discarded refinement replaced a catalog](discarded-refinement-replaces-catalog.md)
+- [A hospital's newest backup yielded to an ended history in the hub's disk images](disk-image-replaces-newest-backup.md)
 - [Keys with a step of 0.2 dropped whole bins](double-key-step.md)
+- [While one hospital was down, its open runs refused every margin and fit that named it](down-hospital-blocks-checked-runs.md)
 - [A model of 0.4 with second rows was charged, and gave no estimate](earlier-model-is-charged-without-estimate.md)
 - [An honest result export of 0.1 failed `audit verify`](earlier-result-export-fails.md)
 - [A request of 0.2 kept a wrong answer, and its result did not say so](earlier-rules-without-notice.md)
+- [A hospital that left under 0.1 or 0.2 got no departure](early-departure-is-not-recorded.md)
 - [A vouch for the first hub voter to boot voided all approvals](early-vouch-voids-approvals.md)
 - [An edited interval in an export of 0.1 or 0.2 passed verification](edited-interval-of-earlier-export.md)
 - [Averages and windows over cells read empty public cells as 0](empty-cells-in-aggregates.md)
 - [An empty record crashed the list of members and every revocation of a group](empty-certificate-record.md)
+- [A relative margin with a used key paid again once a limit had risen](ended-margin-goes-on.md)
 - [An envelope left before any receipt recorded its debit](envelope-without-receipt.md)
 - [The first run after an import showed whether any row had changed](equal-import-answers-faster.md)
+- [An import's duration, and the first run after it, showed whether a row had changed](equal-import-skips-work.md)
 - [The console misstated the default escrow allowance](escrow-hint.md)
 - [`escrow_voided` overflowed, and no replica of the hospital started again](escrow-voided-overflow.md)
 - [Estimators accepted selected, repeated and overlapping rows](estimators-read-selected-or-repeated-rows.md)
+- [Estimators refused only after the charge, and refused valid limits and bins](estimators-refuse-after-the-charge.md)
 - [What restores and strict release can still lose](exceptions-of-strict-release-and-restores.md)
 - [A hub restore ignored the witnessed exclusion of a hospital that was absent since a reboot](exclusion-of-unsynced-hospital-is-lost.md)
 - [After a restore, a run's exclusion showed whether an import had changed a row](exclusion-shows-unchanged-import.md)
@@ -96,10 +116,12 @@
 - [A hub restore turns a failed run into `ConflictError` (open)](failed-run-is-lost.md)
 - [One failed write in the first start after an upgrade destroyed a replica's state](failed-write-at-upgrade-empties-disk.md)
 - [Noise alone made results state that they were biased](false-bias-notice.md)
+- [A client's fast clock made an approval seem free, and switched off the check before a fit](fast-client-clock-hides-costs.md)
 - [A lost admission from a fast clock undid a removal after a restore and a reboot](fast-clock-undoes-removal.md)
 - [A restored hospital's fetch of its partials was late to show, and delayed runs](fetch-of-partials.md)
+- [The first import of a local cluster had public storage thresholds](first-local-import-has-public-thresholds.md)
 - [A hub that was restored from a backup of 0.1 awaited no absent hospital](first-release-backup-awaits-nobody.md)
-- [A fit near its noise converged with less than half of the slope](fit-near-its-noise.md)
+- [A fit near its noise converged with less than half of the slope (partly open)](fit-near-its-noise.md)
 - [One follower's clock jump made its hospital decline valid runs](follower-error-declines-runs.md)
 - [`WHERE 18 <= age <= 64` counted every age](foreign-syntax-drops-filter.md)
 - [A start on a full disk reported damaged storage](full-disk-counts-as-damage.md)
@@ -113,11 +135,13 @@
 - [`group wait` could pass while a resumed hub replica lacked blobs](group-wait-passes-without-blobs.md)
 - [A grown group re-formed from its earlier members, and lost data](grown-group-refounds-itself.md)
 - [A hedge that timed out could reveal whether a scan had finished by its deadline](hedge-at-deadline.md)
+- [In a burst on contended cores, hedges made the largest hospitals miss the deadline](hedges-overload-contended-cores.md)
 - [A debit that was held in a hospital's backup lost its result at a later hub restore](held-debit-in-backup-loses-result.md)
 - [The history checker excused too much](history-checker-excused-too-much.md)
 - [Honest result exports of 0.1 failed `audit verify` again](honest-early-export-fails.md)
 - [A hub leader that reached no other blob store stalled all runs](hub-leader-without-blob-links.md)
 - [After restarts of hub replicas, a run closed early or late](hub-replicas-disagree-on-deadlines.md)
+- [A rolling restart of the hub let a later margin pass a fit](hub-restart-reorders-reservations.md)
 - [After a hub restore, results, reasons, decisions and `max_runs` changed](hub-restore-changes-results.md)
 - [A restored hub forgot hospital removals and certificate revocations](hub-restore-forgets-removals.md)
 - [A hub restore lost acknowledged requests and results, and their debits stayed](hub-restore-loses-paid-results.md)
@@ -125,6 +149,7 @@
 - [Vouching for the hub after a general power loss voided every hospital's approvals](hub-vouch-voids-approvals.md)
 - [Number formats, Unicode and error values split or merged patients](identifier-formats-split-patients.md)
 - [After a hub restore, an outcome that was never shown replaced the final one](ignored-outcome-returns.md)
+- [An import gave up another dataset whose rows two replicas were still verifying](import-abandons-unverified-rows.md)
 - [A constant local 22:00 moved the dates of one season](import-constant-time-in-both-seasons.md)
 - [A backup beside visits.csv doubled every row](import-copy-doubles-rows.md)
 - [A date in `null_values` missed the same date in a timestamp](import-date-marker.md)
@@ -151,24 +176,28 @@
 - [An unclosed quote merged two patients' rows, and valid values of several lines were refused](import-unclosed-quote.md)
 - [Three values were stored in one of two readings](import-unproven-readings.md)
 - [The date marker `00000000` made every number 0 NULL](import-zero-marker.md)
-- [Keys and conditions that can never match were charged, and counted 0 (partly open)](impossible-keys-and-filters.md)
+- [In a burst over imported files, one hospital missed the deadline](imported-segments-exceed-planned-memory.md)
+- [Keys and conditions that can never match were charged, and counted 0](impossible-keys-and-filters.md)
 - [DATE 'infinity' was NULL, which emptied a cohort](infinite-literal.md)
 - [One ordinary burst inflated a statistic's padding for the year](inflated-padding.md)
 - [A request that only removed hospitals had approved could not be read](integration-without-witness.md)
 - [Ctrl-C at a prompt exited with 1, not 130](interrupt-at-prompt.md)
 - [The interval of a small group's mean was printed as 0 to 0](interval-printed-without-width.md)
 - [A mistyped date literal was NULL, so a charged run counted 0](invalid-date-literal.md)
+- [A returned request with invented hospitals stopped a hub that had lost nothing](invented-hospitals-stop-the-hub.md)
 - [The interval of a row joined on a noised maximum missed its count](join-on-maximum-interval.md)
 - [Reading an aggregate over a large join took over 3 GiB](join-result-memory.md)
 - [`revoke --keep-newest-key` revoked the new key](keep-newest-key.md)
 - [After a resumption, a hospital learned only minutes later that its partial was read](kept-partial-settles-late.md)
+- [An interval missed if noise moved its key between a union's branches](key-moves-between-union-branches.md)
 - [A revocation after a power loss was dropped when its data owner replaced her key](key-replacement-drops-revocation.md)
 - [`run submit --reuse` with a new key charged a hospital, or lost one from the result](keyed-reuse-charges.md)
 - [A killed `node backup` left an empty backup, and copies of secrets](killed-backup-leaves-empty-file.md)
 - [A killed `certificate init-ca` or `certificate request` could not be repeated](killed-certificate-commands.md)
 - [A labeled key lost its entry of `[keys]`, and an outer column took one](labeled-key-loses-its-declaration.md)
+- [A large dictionary could make a run exceed its memory](large-dictionary-passes-memory-bound.md)
 - [Keys of 17 or 18 digits came back as other numbers](large-keys-rounded.md)
-- [One researcher's large results or parameters exclude a hospital with a narrow link from other runs (open)](large-messages-block-narrow-link.md)
+- [One researcher's large results or parameters excluded a hospital with a narrow link from other runs](large-messages-block-narrow-link.md)
 - [One researcher's valid runs or requests made the hub unavailable](large-submissions-stall-hub.md)
 - [After a hub restore, an approval without effect was shown](late-approval-after-restore.md)
 - [The late-claim tests failed in about a quarter of their runs](late-claim-tests-depend-on-chance.md)
@@ -180,27 +209,40 @@
 - [Results were lost when only learners lost their disks](learners-hold-only-copies.md)
 - [A ledger entry showed the author's aliases to the data owner](ledger-entry-aliases.md)
 - [A left join treated a match that only noise selected as certain](left-join-uncertain-match.md)
+- [A survival curve missed a filter on a second copy of its time](life-table-filter-on-a-copy.md)
 - [A survival curve accepted a life table that had lost times](life-table-with-lost-times.md)
 - [LIKE counted 0, without a warning, at a hospital with another spelling](like-across-spellings.md)
 - [Two new limits stopped requests that 0.1 or 0.2 had approved](limits-stop-approved-requests.md)
+- [A linear model's intervals covered 75% when the variance differed between groups](linear-model-assumed-one-variance.md)
 - [`E11.9 I10` ran as one code, and was paid for](list-parameter-separators.md)
+- [A local cluster asked for its status with a replaced key](local-cluster-keeps-replaced-key.md)
+- [A local cluster of synthetic rows had no bound on answer time for real rows](local-cluster-keeps-shares-cores.md)
+- [`request check` understated a logistic model's cohort if the outcome was common](logistic-cohort-size-counted-events.md)
+- [A hospital kept its longer backup over the copy of a hub that had only lost power](longer-backup-replaces-rebooted-hub-copy.md)
 - [Tests that had been loosened](loosened-tests.md)
+- [A healthy hospital waited a whole deadline for another hospital's lost approval](lost-approval-stalls-runs.md)
 - [A command could ignore Ctrl-C or SIGTERM](lost-signal.md)
 - [A hospital's rebooted majority elected a leader that lacked committed entries](majority-election-loses-commits.md)
 - [With over 8,192 codes, blocks shrank to one patient](many-codes-shrink-blocks.md)
+- [A margin was paid for and missed after a join with selected rows](margin-missed-after-a-join.md)
 - [`margin=100` gave 351 for a selected row without its key](margin-of-rows-without-keys.md)
+- [A margin was priced for a hospital that had left](margin-priced-for-removed-hospital.md)
 - [The result of a relative margin stated the charge of only its last step](margin-states-last-charge.md)
 - [A mean's interval was too narrow with NULLs, and near a bound](mean-interval-too-narrow.md)
 - [A median of decimal sums crashed the compiler, and hid a paid result of 0.2](median-of-unbounded-decimals.md)
+- [Envelopes of medium size can still form a long report on a narrow link (open)](medium-envelopes-form-long-reports.md)
 - [After a loss at the hub, a removed hospital contributed again, and a revoked admin let a revoked researcher in](membership-lost-with-hub.md)
 - [A failed write of `NAME.membership` was neither retried nor reported](membership-write-not-retried.md)
 - [Running out of memory was a free, exact bit about one patient](memory-failure-reveals-patient.md)
 - [A replica's status stated what it did not know](misleading-replica-status.md)
+- [A fit left out a hospital that had missed one round, although it had paid](missed-round-wastes-fit.md)
 - [One follower's missing snapshot file failed up to half of a hospital's runs](missing-snapshot-file.md)
 - [The warning of a text that a column never has was missing above a group](missing-text-warnings.md)
 - [`data-owner add` accepted a revoked certificate or a misspelled dataset](mistaken-listing-removes-data-owner.md)
 - [Replicas with different processors charged equal shared runs again](mixed-processors-defeat-reuse.md)
 - [A model mixed two columns of one name, and accepted several rows per patient](model-accepts-ambiguous-rows.md)
+- [After a change of addresses, the empty replacement of a joined replica was never dialed](moved-joiner-is-never-dialed.md)
+- [A hospital that joined after a loss counted toward the half that reopens the hub (partly open)](new-hospital-reopens-restored-hub.md)
 - [A restored hub did not await a witness that had joined after its backup](new-witness-not-awaited.md)
 - [A hospital that was down at New Year declined runs as `budget_exhausted`](new-year-declines-queued-runs.md)
 - [`node check` passed although the node could not write its state](node-check-misses-unwritable-directory.md)
@@ -222,21 +264,25 @@
 - [A client's open runs counted against the caps of other requests](open-runs-use-other-caps.md)
 - [A request was refused for a filter that every row passes](optional-filter-is-called-impossible.md)
 - [Six kinds of ordering were dropped or misbound](orderings.md)
+- [An outage of the hub let a waiting margin pass a fit](outage-expires-reservations.md)
 - [A hospital that declined every run after a restore was healthy](outdated-dataset-is-healthy.md)
 - [SQL that mixed patients through an outer or ASOF join was answered as other SQL](outer-join-links.md)
 - [After a hub restore, a request that was submitted again changed from `integrated` to `rejected`](outside-integration-is-dropped.md)
 - [After a hub power loss, an absent hospital that was not in a run kept it open](outside-witness-stalls-run.md)
 - [In a network of four or more, an exclusion had no record if two other hospitals were down](outside-witnesses-are-down.md)
+- [With an allowance of 0, an overdue backlog makes admitted runs late (open)](overdue-backlog-delays-admitted-runs.md)
 - [Parsed text overflowed silently, or depended on the machine's time zone](overflow-and-time-zone-of-parsed-text.md)
 - [An overflow in BETWEEN and other implicit casts silently gave NULL](overflow-in-implicit-casts.md)
 - [Overlapping `certificate revoke` commands lost confirmed revocations](overlapping-certificate-revocations.md)
 - [Two removed hospitals reopened a restored hub that had lost a revocation](overlapping-removals-undo-a-revocation.md)
 - [Closures above the command limit were dropped, and a hub restore then lost results](oversized-settlement-drops-closures.md)
+- [A text that import never stores was charged, and counted 0](padded-text-counts-zero.md)
 - [A distant hospital on a fast link never sent a large result](padding-measures-slow-start.md)
 - [A key in parentheses became NULL in a grouping set that has it](parenthesized-grouping-key.md)
 - [A scan of under a second was padded to 29 s, and padding never recovered](parts-multiply-setup-time.md)
 - [A pasted parameter with a trailing space was paid for, and counted nobody](pasted-parameter-has-space.md)
 - [A patient's mean of 6.4, 6.4 and 6.4 was less than 6.4](patient-mean-of-decimals.md)
+- [One patient can change how a segment stores a column, or cause a slow recovery (open)](patient-passes-storage-threshold.md)
 - [Answer time revealed any patient whose row caused a pattern to be compiled](pattern-compilation-time.md)
 - [A paused follower made a divided hospital miss a deadline of 1 s](paused-follower-stalls-divided-runs.md)
 - [Runs that could be paid, or were free, were refused](payable-runs-are-refused.md)
@@ -274,6 +320,7 @@
 - [A hub restore lost the results that a removal had ended while they were `delivering`](removal-during-delivery-loses-result.md)
 - [A removal just after a deadline gave an exclusion two records](removal-during-expiry.md)
 - [After a hub restore, a withdrawn request read as pending, or became rejected](removal-hides-lost-outcome.md)
+- [`group remove` did not count the copies of a dataset that the leaving replica was still hashing](removal-ignores-unverified-rows.md)
 - [After a hub restore, a removal or a power loss refunded a partial that had been read](removal-refunds-released-partial.md)
 - [`group remove` stopped a group that had a healthy majority](removal-stops-healthy-majority.md)
 - [`group remove` could take away the only copies of a dataset](removal-takes-snapshot-copies.md)
@@ -286,11 +333,13 @@
 - [The recovery of a removed hospital stopped the hub for 7 to 18 s](removed-hospital-recovery-stalls-hub.md)
 - [A removed hospital that rebooted showed no budget until it was admitted](removed-hospital-shows-no-budget.md)
 - [After a rollback, a removed hospital's proof and partials were dropped, and a paid result was lost](removed-hospital-shows-rollback.md)
-- [A request whose undecided hospitals have left cannot be withdrawn (open)](removed-hospitals-block-withdrawal.md)
+- [A request whose undecided hospitals had left could not be withdrawn](removed-hospitals-block-withdrawal.md)
+- [A removed hub machine was elected after a restore, and brought back its old members](removed-machine-wins-after-restore.md)
 - [An author with a new certificate could not return her request](renewed-author-cannot-return-a-request.md)
 - [After a renewal, every run failed once the hub's old certificates expired](renewed-hub-certificate-unused.md)
 - [A change that was in force was refused if its hospital was restored during the call](repeated-change-refused-after-restore.md)
 - [Repeating an interrupted fit paid for it again, and a restored hub made an old fit look unfinished](repeated-fit-pays-twice.md)
+- [A repeated relative margin planned a refinement that its own probe had made too costly](repeated-margin-forgets-probe.md)
 - [ORDER BY took an earlier column in place of an alias with its name](repeated-output-name.md)
 - [Revoking again left a renewed certificate valid](repeated-revocation-omits-key.md)
 - [A hospital's restore refunded a partial that was read before a restore of the hub](repeated-run-drops-verdict.md)
@@ -298,7 +347,12 @@
 - [A replacement at a dead member's address answered for that member](replacement-answers-for-dead-member.md)
 - [A replayed change of 0.2 made replicas diverge, or stopped the hospital](replay-of-earlier-change-diverges.md)
 - [A restored hub replayed a removal that had been undone, and excluded the hospital from runs](replayed-removal-excludes-hospital.md)
+- [After a crash of the hub's replicas, a waiting margin passed a fit's last round](replayed-round-loses-rank.md)
+- [A reservation that could never become a debit refused the fits and margins of others](reservation-blocks-others.md)
 - [A healthy hub voter with little free space never fetched a missing blob](reserve-stops-blob-repair.md)
+- [`cluster up --from-files` dropped the comments of a node.toml](resizing-drops-comments.md)
+- [After a restart of the hub, a down hospital's plain runs block checked runs (open)](restart-makes-plain-runs-block.md)
+- [Each restart allowed more late loads](restart-resets-load-padding.md)
 - [A restore charged a refunded strict debit again, and refunded a settled one](restore-changes-strict-debits.md)
 - [After a hub restore, a hospital was excluded from a run whose strict debit it had settled](restore-forgets-strict-acceptance.md)
 - [A hospital's restore forgot the year's timing evidence](restore-forgets-timing-evidence.md)
@@ -310,13 +364,19 @@
 - [A restore undid an import, and runs used the replaced rows and schema](restore-undoes-import.md)
 - [A removal left a restored strict claim charged although its envelope never left](restored-claim-stays-charged.md)
 - [A hub restore lost a result that excluded a hospital as `restored`](restored-exclusion-has-no-record.md)
+- [A fit that continued after a restore of the hub left out a hospital that had paid for its earlier rounds](restored-fit-drops-hospital.md)
 - [A restored hospital kept the changes of a revoked certificate](restored-hospital-accepts-revoked-certificate.md)
+- [A hospital that was restored with the hub counted toward reopening it](restored-hospital-reopens-hub.md)
 - [After a hub restore, a request got more runs than `max_runs`](restored-hub-passes-max-runs.md)
+- [After a hub restore, a catalog's replaced cells were served as complete](restored-hub-serves-replaced-catalog.md)
 - [Before its recovery, a restored hospital listed the wrong data owners and refused a removal](restored-listing-is-stale.md)
+- [A request that was read as rejected became withdrawn after a restore of the hub](restored-withdrawal-reverses-rejection.md)
 - [Printing a paid result ended in a traceback](result-output-tracebacks.md)
 - [A resumed run released a value after its request had expired, or its cap was set to 0](resumption-ignores-expiry.md)
 - [After a researcher had replaced her key, resuming her run excluded healthy hospitals](resumption-keeps-revoked-signature.md)
 - [After a hub restore, a resumption gave a run a second result](resumption-replaces-lost-closure.md)
+- [A later margin took the budget of a round's retry](retry-loses-reservation.md)
+- [`--retry-excluded` with a relative margin could charge the hospitals that had answered](retry-with-relative-margin.md)
 - [A returning hospital put an old catalog in force](returned-catalog-replaces-a-later-refresh.md)
 - [After an abandonment, a healthy hospital could not integrate a returned request](returned-request-lacks-approval.md)
 - [`run submit --reuse` left its idempotency key unbound](reuse-leaves-key-unbound.md)
@@ -327,10 +387,12 @@
 - [A list from a restored authority had no effect, or undid a revocation](revocation-list-replaced.md)
 - [A client with a diverged revocation list never learned the hub's](revocation-lists-compared-by-count.md)
 - [After a hub restore, a revocation failed with `NotFoundError` and had taken effect](revocation-of-lost-request-not-found.md)
+- [A revocation made an integrated request rejected after a restore of the hub](revocation-rejects-integrated-request.md)
 - [A restored authority's revocation spared a key that it had no record of](revocation-spares-unrecorded-key.md)
 - [A restored hub kept what a revoked admin changed before the revocation returned](revoked-admin-after-hub-restore.md)
 - [Queued runs of a revoked key were computed and charged](revoked-key-is-charged.md)
 - [A revoked member could read requests from a restored hub](revoked-member-reads-during-recovery.md)
+- [A revoked operator made a local cluster's nodes look unreachable](revoked-operator-blocks-local-cluster.md)
 - [Queued runs of a revoked request kept executing](revoked-runs-execute.md)
 - [Two checks saw only a revocation's serial numbers](revoked-signer-compared-by-serial.md)
 - [On a slow link, revoking a signer made a large earlier result unreadable](revoked-signer-on-slow-link.md)
@@ -340,6 +402,7 @@
 - [round(double, n) put apparent ties in another group than DuckDB](round-of-double.md)
 - [A self-join under ROW_NUMBER() lost its later rows](row-number-join-rewrite.md)
 - [ORDER BY (a, b) DESC kept another row if an item was NULL](row-value-order.md)
+- [The run form lost the boxes that lower its cost](run-form-loses-boxes.md)
 - [One `list_runs` crashed every gateway in a loop](run-list-crashes-gateways.md)
 - [`run submit` called a repetition safe without its key, and `--reuse` overrode a key](run-submit-advice.md)
 - [A restored hub discarded paid results that a hospital returned before their request](runs-returned-before-their-request.md)
@@ -354,14 +417,18 @@
 - [After a return to 0.4, a leftover `NAME.membership` made intact disks stale at the next upgrade](second-upgrade-needs-vouch.md)
 - [The interval of the largest cell missed its count](selected-row-intervals.md)
 - [Two separately bounded columns divide to 1.0 for 0.1 (open)](separately-bounded-columns.md)
+- [At an allowance of 0, one researcher's backlog refused everybody else](serial-backlog-refuses-others.md)
+- [In a container with systemd, every restart of the service deleted the witness](service-deletes-witness.md)
 - [One wide run made most of a later burst fail, for the year](setup-time-never-recovers.md)
 - [Totals shared their simulated noise](shared-replicates.md)
 - [A shared scan revealed whether it had finished by its deadline](shared-scan-interrupt.md)
+- [Rates and survival points whose denominator noise nearly hid missed their value](shown-rates-missed.md)
 - [A data owner could see the value of a strict debit that was then refunded](shown-strict-value-is-refunded.md)
 - [A silent hub voter stalled a new voter's copy of the blobs for minutes](silent-voter-stalls-blob-repair.md)
 - [One seed of the network campaign never ended](simulated-restores-never-end.md)
 - [A patient's slope of eGFR was refused as too complex](slope-too-complex.md)
 - [The backup of a running node never succeeded once its state was large](slow-backup-never-succeeds.md)
+- [One slow period of a disk delayed runs for the rest of the year](slow-disk-delays-the-year.md)
 - [A slow clock at the hub kept an expired request running](slow-hub-clock-suspends-expiry.md)
 - [With slow hub disks, one finished run blocked its hospital until that run's deadline](slow-hub-repeats-envelope.md)
 - [A slow link reserved the budget, run after run](slow-link-reserves-budget.md)
@@ -371,6 +438,7 @@
 - [Three small faults of lists, charts and LAG](small-faults-of-lists-charts-and-lag.md)
 - [The difference of two small groups' means had the interval (0, 0)](small-group-intervals.md)
 - [At epsilon 7, the interval of a total over many cells covered 25% of the time](small-noise-interval.md)
+- [With a detected cut-off, tables showed a small rate as 0.00](small-rate-shown-as-zero.md)
 - [Replacing a dead hub voter by a machine with too small a disk stopped the hub](small-replacement-stops-hub.md)
 - [A stream of small runs kept a larger one from being sent](small-runs-starve-large-run.md)
 - [An import that was repeated after a failed fsync was acknowledged without its rows on disk](snapshot-sync-failure.md)
@@ -379,6 +447,7 @@
 - [The interval of a quantile of sparse values covered in half of the runs](sparse-quantile-interval.md)
 - [Two checker rules reported correct histories](stale-supersession-and-budget-checks.md)
 - [One follower with a stalled disk blocked an import for 30 minutes](stalled-follower-blocks-import.md)
+- [A link that stalls makes a large upload start again (open)](stalling-link-restarts-upload.md)
 - [A start under disk faults ended in a traceback](start-ends-in-traceback.md)
 - [Pages and reports stated epsilon where the budget lost another amount](stated-cost-is-not-the-charge.md)
 - [After a restore, `group status` advised starting a removed machine](status-advises-removed-machine.md)
@@ -393,6 +462,7 @@
 - [A sum of no values counted as 0 in aggregates over cells](sum-of-no-values.md)
 - [`ROLLUP(age >= 65)`, `GROUPING(alias)` and `<> ALL (list)` were refused with a false cause](supported-sql-is-refused.md)
 - [A takeover charged a researcher past her daily cap](takeover-passes-pace-limits.md)
+- [The fault tests did not see an envelope whose slices and key used different connections](tap-misses-upload-key.md)
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
 - [The check of a life table's filter depended on its spelling](time-filter-check-depends-on-spelling.md)
 - [After the loss of every disk, a hospital forgot its datasets while every check passed](total-loss-hides-datasets.md)
@@ -402,6 +472,7 @@
 - [A hospital's restore, and later the hub's, lost a run with a reserved debit](two-restores-lose-debited-run.md)
 - [A hospital's restore, and later the hub's, lost a paid result](two-restores-lose-result.md)
 - [Types and functions differed from DuckDB](types-and-functions.md)
+- [An unacknowledged removal lowered the quorum of a restored hub](uncertain-removal-lowers-quorum.md)
 - [Uncommitted entries hid a disk from before a growth](uncommitted-entries-hide-old-disk.md)
 - [A hub restore lost a strict result whose hospital still had the envelope](unconfirmed-strict-delivery.md)
 - [A hub restore lost an acknowledged request that nobody had decided](undecided-request-lost-with-hub.md)
@@ -424,6 +495,7 @@
 - [After an upgrade, `audit verify` accepted an export without a strict debit's released values](upgrade-hides-removed-values.md)
 - [Runs that were open at the upgrade of a 0.1 hub never ended while a hospital ran 0.1](upgrade-leaves-runs-open.md)
 - [After the upgrade from 0.4, a repeated relative margin paid for its refinements again](upgrade-repeats-margin-steps.md)
+- [A queued run could start at the exact end of another scan](urgent-run-starts-at-reply.md)
 - [A patient's only value was above her own mean](value-above-own-mean.md)
 - [Results of requests from 0.1 claimed a precision that they lacked](version-1-precision.md)
 - [A vouched majority waited forever for a failed voter](vouch-awaits-failed-voter.md)
@@ -438,8 +510,9 @@
 - [A reboot left the sender's witness corrupt](witness-not-truncated.md)
 - [More memory could give a node fewer workers](worker-count-falls-with-memory.md)
 - [Costly runs, large results or one approval took every worker](workers-all-taken.md)
+- [Codes within quotes imported without a note, and counted 0](wrapped-codes-import-silently.md)
 - [Wrong clocks renewed a spent budget](wrong-clocks-renew-budget.md)
 - [A budget year opened up to 5 s late](year-opens-late.md)
 - [Under zCDP, a budget change rescaled past spending and reopened an exhausted cap](zcdp-budget-change-rescales-spending.md)
 - [After a move to zCDP, a refund and a lower budget admitted a loss of 3.6 under a budget of 2](zcdp-refund-exceeds-lowered-budget.md)
-- [A hospital with an allowance of 0 falls behind on a loaded machine (open)](zero-allowance-falls-behind.md)
+- [A hospital with an allowance of 0 admitted more runs than it could commit](zero-allowance-falls-behind.md)

@@ -1,6 +1,7 @@
 """One researcher's large messages on a link of 1 Mbit/s, beside other runs."""
 
 import asyncio
+import contextlib
 import functools
 from unittest import mock
 
@@ -54,7 +55,13 @@ class NarrowLink:
 
 @pytest.fixture
 def scenario():
-    with open_scenario(seed=1) as scenario:
+    with open_narrow_scenario(seed=1) as scenario:
+        yield scenario
+
+
+@contextlib.contextmanager
+def open_narrow_scenario(seed):
+    with open_scenario(seed=seed) as scenario:
         scenario.set_policy(accountant="basic", request_cap=None, researcher_cap=None)
         scenario.set_policy(escrow_allowance=0, budget=100 * scenario.workload.epsilon)
         scenario.link = NarrowLink(scenario)
@@ -94,6 +101,13 @@ def test_many_envelopes_of_medium_size_do_not_form_one_long_report(scenario):
     run_ids = [scenario.submit_run() for _ in range(25)]
     assert set(map(scenario.wait_for_answer, run_ids)) == {"delivered"}
     assert scenario.link.max_transfer_seconds < 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a queued report seems to be slow")
+def test_envelopes_of_medium_size_form_no_long_report_with_any_seed():
+    for seed in range(2, 12):
+        with open_narrow_scenario(seed) as scenario:
+            test_many_envelopes_of_medium_size_do_not_form_one_long_report(scenario)
 
 
 def test_an_envelope_that_cannot_arrive_in_time_has_no_debit_and_delays_no_other(scenario):
