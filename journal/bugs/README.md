@@ -408,6 +408,7 @@
 - [A restored hub discarded paid results that a hospital returned before their request](runs-returned-before-their-request.md)
 - [Healthy hospitals held all runs for up to 5 s at midnight](runs-stall-at-midnight.md)
 - [A hub that is short of CPU time refuses runs that would fit](saturated-hub-refuses-runs.md)
+- [Four tests failed by chance after unrelated changes](scenarios-depend-on-drawn-policy.md)
 - [Fixes of the scheduler made other runs miss their deadlines](scheduler-regressions.md)
 - [The same file became a second request after a change of schema](schema-change-duplicates-request.md)
 - [With many wide schemas, a hospital never answered after a change of leader](schemas-block-hub-session.md)

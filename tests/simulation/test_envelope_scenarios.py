@@ -189,6 +189,9 @@ def check_jump_of_every_clock(scenario):
 
 def check_unreachable_receipts(scenario):
     """No disk of the hub can read the receipt of a debit when a restored hospital asks for it."""
+    # The setup draws a policy, which need not pay for four runs.
+    caps = {"request_cap": None, "researcher_cap": None}
+    scenario.set_policy(accountant="basic", budget=100 * scenario.workload.epsilon, **caps)
     deployment = scenario.deployment
     backup = deployment.create_backup(OWNER)
     # Only the receipt in a report with an envelope is stored in a blob.

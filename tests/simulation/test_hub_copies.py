@@ -140,7 +140,11 @@ def test_a_returned_closure_ends_the_resumed_run_and_charges_no_one(scenario, is
     assert scenario.has_lost_envelope() == is_envelope_sent
     assert scenario.finish() == ("deadline", is_envelope_sent)
     assert scenario.get_debit_state(run_id) == ("reserved" if is_envelope_sent else "refunded")
-    budget, expected_reserve = scenario.get_budget(), scenario.workload.epsilon * is_envelope_sent
+    # The setup draws an accountant, and only the basic one charges exactly a run's epsilon.
+    charge = scenario.checker.ledgers.models[OWNER].debits[run_id].entry.charge
+    budget, expected_reserve = scenario.get_budget(), charge * is_envelope_sent
+    assert charge == scenario.workload.epsilon or budget.policy.accountant == "zcdp"
+    assert charge > 0
     assert budget.reserved == budget.unresolved == expected_reserve
     status = scenario.get_status(run_id)
     assert (status.closure, status.other_generations) == (expected.closure, [])
