@@ -1,4 +1,4 @@
-# A hospital that joined after a loss counted toward the half that reopens the hub (partly open)
+# A hospital that joined after a loss counted toward the half that reopens the hub
 
 An independent model tester of the core suspected it, and a tester of restores showed it on real processes. Two of three hospitals had stored a revocation, and were down at a restore.
 The third and a new hospital made two of four, and the revoked researcher got a result.
@@ -12,10 +12,9 @@ Every member that had returned its records counted, also one that had joined too
 A member whose admission is not durable counts only while it is absent. An admission becomes durable only once most earlier members have stored it, and so have returned. That state survives a reboot and a backup.
 At an empty hub the first admission is durable at once, so a returned roster with unknown names makes every member that it lacks uncertain again.
 
-## What remains
+## An empty hub
 
-If every disk of the hub is empty and only the new hospital has connected, all disks and messages equal those of a new network, which must open. Only that hospital's data can be asked for, and only with its approval.
-The first earlier hospital that connects ends this, and so does a publication of the list. It has an expected failure in `tests/hub/test_restore_limits.py`.
+If every disk of the hub is empty and only the new hospital has connected, no count can tell it from a new network, which must open. [Its machines now keep the list themselves](revocation-lost-with-data-directories.md).
 
 ## Test
 

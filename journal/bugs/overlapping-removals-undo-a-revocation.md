@@ -16,9 +16,9 @@ authority has confirmed this generation's revocation list.
 
 While most hospitals are down, removing them no longer lets the admin's changes be acknowledged. They still take effect.
 
-Some way out must remain for a network that has lost most hospitals for good, and that is their revocation. If revoked hospitals then return to a restored hub before any
-other does, it has the same disks and messages as a hub that lost nothing but its other hospitals, and opens. The same holds for a hospital that was removed from a network of two.
-That remains open, with expected failures in `tests/hub/test_restore_limits.py`.
+Some way out must remain for a network that has lost most hospitals for good, and that is their revocation. Revoked hospitals could then reopen a restored hub before any
+other returned, until [its machines kept the list themselves](revocation-lost-with-data-directories.md). A hospital that was removed from a network of two, and not revoked, still can.
+That has an expected failure in `tests/hub/test_restore_limits.py`.
 
 ## Test
 

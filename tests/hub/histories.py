@@ -245,12 +245,12 @@ class Network:
         for name in names:
             self.hospitals[name].sync()
 
-    def restore(self, backup, loss="node restore"):
+    def restore(self, backup, loss="node restore", **options):
         """Disconnect every hospital, and restore a backup or the one with that name."""
         for hospital in self.hospitals.values():
             hospital.session = None
         backup = self.backups[backup] if isinstance(backup, str) else backup
-        self.hub.restore(backup, is_history_lost=loss == "node restore")
+        self.hub.restore(backup, is_history_lost=loss == "node restore", **options)
 
     def reboot(self):
         self.restore(self.hub.create_backup(), loss=None)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import selectors
 import shutil
+from pathlib import Path
 from types import SimpleNamespace
 from typing import NamedTuple
 from unittest import mock
@@ -108,6 +109,7 @@ class InProcessHub:
         )
         self.empty_backup = Backup(create_memory_database(hub_schema.TABLES).serialize("main"), {})
         self.blob_directory = self._config.blob_directory
+        self.revocation_path = Path(identity_files.certificate).with_suffix(".crl")
         self.loop = None
         self.restore(self.empty_backup)
 
@@ -120,10 +122,19 @@ class InProcessHub:
         blobs = {path.name: path.read_bytes() for path in self.blob_directory.iterdir()}
         return Backup(self._database.serialize("main"), blobs)
 
-    def restore(self, backup, is_history_lost=True, begins_epoch=True, replayed_commands=()):
-        """Start a new process on the disks of backup."""
+    def restore(
+        self,
+        backup,
+        is_history_lost=True,
+        begins_epoch=True,
+        replayed_commands=(),
+        keeps_revocation_file=False,
+    ):
+        """Start a new process on the disks of backup. By default, NAME.crl is lost too."""
         start_time = self.loop.time() if self.loop else 1000.0
         self.close()
+        if not keeps_revocation_file:
+            self.revocation_path.unlink(missing_ok=True)
         shutil.rmtree(self._config.data_directory, ignore_errors=True)
         self.blob_directory.mkdir(parents=True)
         for name, content in backup.blobs.items():

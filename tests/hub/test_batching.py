@@ -13,6 +13,7 @@ from riverbend.hub.pacing import BatchPacer
 from riverbend.hub.proposals import BatchProposer
 from riverbend.hub.state import commands
 from riverbend.protocol.encoding import encode
+from riverbend.transport.identity import RevocationList
 from tests.hub.harness import HubHarness, build_run, wrap_document
 from tests.hub.node_harness import VirtualTimeLoop
 
@@ -90,7 +91,9 @@ def test_a_backlog_of_large_admissions_is_split_into_commands_that_fit_the_log()
 
     async def submit_runs():
         deadlines = Deadlines(hub.state, lambda: True, lambda: 0, b"")
-        proposer = BatchProposer("hub-2", hub.state, deadlines, commit_command, lambda: 0)
+        proposer = BatchProposer(
+            "hub-2", hub.state, deadlines, commit_command, lambda: 0, RevocationList
+        )
         gateway = Batcher(proposer.admit_runs, 0)
         byte_count = admission.count_bytes()
         calls = [gateway.submit_input(admission, False, byte_count) for _ in range(600)]

@@ -6,7 +6,7 @@ from decimal import Decimal
 
 import pytest
 
-from riverbend import ConflictError
+from riverbend import ConflictError, PermissionDeniedError
 from riverbend.deploy.authority import CertificateAuthority, write_certificate
 from riverbend.transport.identity import load_certificate
 from tests.cli.test_interrupted_spending import LOGISTIC
@@ -116,3 +116,19 @@ def test_a_fit_retries_the_round_that_a_hospital_has_missed_at_the_loss(create_c
         fit = rika.fit_model(request.id, **options)
         assert fit.contributors == cluster.hospitals and len(fit.retry_run_ids) == 1
         assert set(fit.charges.values()) == {1}
+
+
+def test_a_revoked_hospital_lets_no_revoked_researcher_in(create_cluster):
+    cluster = create_cluster(hospital_count=2)
+    cluster.stop(*ABSENT_NODES)
+    authority = CertificateAuthority(cluster.directory / "authority")
+    authority.revoke_certificates("rika", group="hospital-02")
+    with cluster.connect("admin") as admin:
+        admin.set_hospital_removed("hospital-02")
+        admin.publish_revocation_list(authority.revocation_list_path)
+    cluster.stop(*cluster.get_node_names("hospital-01"))
+    erase_hub(cluster)
+    for name in ABSENT_NODES:
+        cluster.start(name)
+    with pytest.raises(PermissionDeniedError, match="revoked"), cluster.connect("rika") as rika:
+        rika.list_datasets(DATASETS[1:])

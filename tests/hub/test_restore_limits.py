@@ -4,11 +4,9 @@ import contextlib
 
 import pytest
 
-from riverbend import ConflictError, NotFoundError, PermissionDeniedError, UnavailableError
-from riverbend.protocol import hub_calls
-from tests.hub.histories import ScriptedHospital
+from riverbend import ConflictError, NotFoundError, UnavailableError
 from tests.hub.test_closures import finish_run
-from tests.hub.test_departures import remove_absent_majority, restore_hub, retire_hospital
+from tests.hub.test_departures import restore_hub, retire_hospital
 from tests.hub.test_network_records import list_requests
 
 
@@ -86,18 +84,6 @@ def test_a_request_whose_hospitals_were_absent_at_their_removal_can_be_withdrawn
     assert pending_network.get_request_state() == "withdrawn"
 
 
-@mark_limit(ABSENT_HOLDER, pytest.fail.Exception)
-def test_a_revocation_survives_while_only_revoked_hospitals_have_returned(network):
-    remove_absent_majority(network)
-    for name in "bc":
-        network.authority.revoke_certificates(group=name)
-    network.publish_revocations("rika")
-    network.restore("before the run")
-    network.sync("bc")
-    with pytest.raises((PermissionDeniedError, UnavailableError)):
-        network.get_request_state()
-
-
 @mark_limit("the lost history may have had its veto", UnavailableError)
 def test_a_rejection_is_read_although_a_hospital_never_returns_from_a_loss(pending_network):
     pending_network.a.decide("reject")
@@ -117,16 +103,6 @@ def test_an_uncommitted_admission_in_an_image_is_not_resumed_past_max_runs(netwo
     network.sync("abc")
     with pytest.raises(ConflictError, match="max_runs"):
         network.resume_run(uncommitted_run)
-
-
-@mark_limit("the hub looks like that of a new network")
-def test_an_erased_hub_that_only_a_new_hospital_has_reached_refuses_a_revoked_user(network):
-    network.publish_revocations("rika")
-    network.restore("empty")
-    ScriptedHospital(network, "d").sync()
-    network.hub.run_for(6)
-    with contextlib.suppress(PermissionDeniedError, UnavailableError):
-        assert not network.call(hub_calls.ListDatasets())
 
 
 @mark_limit("the absent approver may hold a veto", UnavailableError)

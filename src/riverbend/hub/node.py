@@ -74,7 +74,12 @@ class HubNode(Node):
         self._silence = SilenceMonitor(state, self._feed.record_stall)
         state.on_report = self._silence.record_report
         self._proposer = BatchProposer(
-            config.name, state, self._deadlines, commit, pacer.compute_period
+            config.name,
+            state,
+            self._deadlines,
+            commit,
+            pacer.compute_period,
+            lambda: self.credentials.revocations,
         )
         self._confirmer = OutcomeConfirmer(
             state, self.credentials, self._proposer, commit, lambda: replica.is_leader

@@ -13,6 +13,7 @@ from riverbend.hub.state.runs import RunEntry
 from riverbend.node.store import Command
 from riverbend.protocol.hub_calls import Outcome
 from riverbend.system.errors import RiverbendError, UnavailableError
+from riverbend.transport.identity import RevocationList
 
 # Batches grow while this many await their commit.
 MAX_CONCURRENT_BATCH_COUNT = 4
@@ -34,12 +35,14 @@ class BatchProposer:
         deadlines: Deadlines,
         commit_command: Callable[[Command], Awaitable[Any]],
         compute_period: Callable[[], float],
+        get_revocations: Callable[[], RevocationList],
     ) -> None:
         self.session = commands.StoreSession(name, _draw_nonce())
         self._state = state
         self._deadlines = deadlines
         self._commit_command = commit_command
         self.compute_period = compute_period
+        self._get_revocations = get_revocations
         self._batch_number = 0
         self._opening_lock = asyncio.Lock()
         self._batches: Batcher[_BatchPart, Any] = Batcher(
@@ -70,7 +73,12 @@ class BatchProposer:
         """Commit a new incarnation, which voids every earlier acknowledgment of the store."""
         for _ in range(2):
             previous_incarnation = self._state.blobs.get_store(self.session.name).incarnation
-            command = commands.OpenStore(self.session, previous_incarnation, _draw_nonce())
+            revocations = self._get_revocations()
+            if revocations.serial_numbers <= self._state.store.revocations.serial_numbers:
+                revocations = RevocationList()
+            command = commands.OpenStore(
+                self.session, previous_incarnation, _draw_nonce(), revocations
+            )
             await self._commit_command(command)
             if self.get_incarnation() == command.incarnation:
                 return

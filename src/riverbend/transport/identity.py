@@ -28,7 +28,7 @@ from nacl.signing import VerifyKey
 from OpenSSL import SSL
 
 from riverbend.protocol.encoding import Signed
-from riverbend.system.configuration import IdentityFiles, NodeConfig
+from riverbend.system.configuration import IdentityFiles
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, RiverbendError
 from riverbend.system.files import read_file, replace_file
 from riverbend.transport.tls import create_context, decline_unneeded_handshakes
@@ -318,17 +318,13 @@ class Verifier:
 class Credentials:
     """A member's key and certificate, and what it trusts.
 
-    Every revocation that it has seen is kept in a node's data directory, or beside a user's
-    certificate.
+    Every revocation that it has seen is kept beside the certificate, where the loss of a node's
+    data directory does not affect it.
     """
 
     def __init__(self, files: IdentityFiles) -> None:
         self._files = files
-        self.revocation_path = (
-            Path(files.data_directory, "revocations.crl")
-            if isinstance(files, NodeConfig)
-            else Path(files.certificate).with_suffix(".crl")
-        )
+        self.revocation_path = Path(files.certificate).with_suffix(".crl")
         self.reload()
         self._revocations = self._read_revocations()
 

@@ -158,6 +158,8 @@ class OpenStore(Command, frozen=True):
     store: StoreSession
     previous_incarnation: Count
     incarnation: Count
+    # The machine's NAME.crl, if that has a revocation which its state lacked.
+    revocations: RevocationList = RevocationList()
 
 
 class ShareDeadlines(FencedCommand, frozen=True):

@@ -169,6 +169,8 @@ class HubState:
             case commands.OpenStore():
                 self.blobs.open_store(command)
                 self.generations.start_generation(command.incarnation)
+                self.generations.detect_rollback(command.revocations)
+                self._store_revocations(command.revocations)
             case commands.ShareDeadlines():
                 self.on_deadlines(command)
             case commands.ReserveRuns():

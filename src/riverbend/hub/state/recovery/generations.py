@@ -87,6 +87,14 @@ class Generations:
         for name in sorted(self._owners.unsynced_names):
             self.lose_copy(name, keeps_session=name == reporter)
 
+    def detect_rollback(self, kept_revocations: RevocationList) -> None:
+        """Record a loss if a rebooted hub lacks a revocation that one of its machines has kept."""
+        if kept_revocations.serial_numbers - self._store.revocations.serial_numbers and any(
+            record.copy_state == "rebooted" for record in self._owners.records.values()
+        ):
+            self._record_loss()
+            self.report_double_losses("")
+
     def report_double_losses(self, reporter: str) -> None:
         """Make each hospital that took this rollback for a power loss append a LossEntry.
 
