@@ -229,6 +229,7 @@ def generate_input(rng, state):
         (OwnerReport(owner, replace(report, number=record.report_number + 1)), 12),
         (commands.ShareDeadlines(STORE, is_set, [(1, 1000)]), 1),
         (commands.ReserveRuns("rika", "request", dict.fromkeys(run_ids, 1), [owner]), 1),
+        (commands.ExpireReservations(run_ids), 1),
         (commands.EndSyncWindow(STORE), 2),
         (build_confirmation(state), 4),
         (commands.ReopenRun(STORE, rng.choice(run_ids), is_set), 2),

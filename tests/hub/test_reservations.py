@@ -1,9 +1,11 @@
 """A reservation counts for others only as far as it can become a debit."""
 
+from unittest import mock
+
 import pytest
 from msgspec.structs import replace
 
-from riverbend import InvalidRequestError
+from riverbend import InvalidRequestError, UnavailableError
 from riverbend.client.model_checks import complete_draft
 from riverbend.inference.newton import plan_round
 from riverbend.model.design import FIT_ID, FIT_ROUND, build_design, split_epsilon
@@ -63,18 +65,25 @@ def test_open_debits_state_their_cap(network, request_ids, policy):
     assert [debits[name].max_charge for name in DATASETS] == [7, None]
 
 
-@pytest.mark.parametrize("kind", ["plain", "checked", "unknown"])
-def test_only_a_plain_run_is_stalled_at_a_silent_hospital(network, request_ids, kind):
-    if kind != "plain":
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("is_checked", [False, True])
+def test_a_run_passes_a_silent_hospital_only_without_it(
+    network, request_ids, is_checked, is_restarted
+):
+    if is_checked:
         reserve_debits(network, network.request_id, {"key": 10**6})
-    network.start_run()
-    if kind == "unknown":
+    earlier_run = network.start_run()
+    if is_restarted:
         network.restart_process()
     for _ in range(4):
         network.hub.run_for(hub_calls.OWNER_SILENCE_SECONDS / 2)
         network.a.report()
-    debits = reserve_debits(network, request_ids[0], {"key": 1})
-    assert [debits[name].is_stalled for name in DATASETS] == [False, kind == "plain"]
+    debits = reserve_debits(network, network.request_id, {"later": 1})
+    assert [debits[name].is_stalled for name in DATASETS] == [False, True]
+    network.call(ReserveDebits(network.request_id, {"later": 1}, DATASETS, silent_owners=("b",)))
+    run = network.start_run("later")
+    assert network.b.claim(run) == hub_calls.Outcome.REFUSED
+    assert network.a.claim(run) == network.b.claim(earlier_run) == hub_calls.Outcome.ACCEPTED
 
 
 @pytest.mark.parametrize("epsilons", [{"a": 1, "b": 1}, {"a": 5 * UNIT + 1}, {"a": 0}])
@@ -188,6 +197,12 @@ def test_a_replayed_last_round_precedes_a_waiting_run(network):
     assert [item.epsilon_sum for item in network.call(later_call).open_debits] == expected
 
 
+def cause_outage(network, duration_seconds):
+    """Let the replica have no majority for duration_seconds."""
+    with mock.patch.object(network.hub.replica, "read_barrier", side_effect=UnavailableError("")):
+        network.hub.run_for(duration_seconds)
+
+
 def test_reservations_keep_their_order_across_an_outage_that_exceeds_the_lease(network):
     other_id, rounds = network.request_id, integrate_model(network)
     calls = [
@@ -196,21 +211,9 @@ def test_reservations_keep_their_order_across_an_outage_that_exceeds_the_lease(n
     ]
     fit_call, later_call = (replace(call, rank=network.call(call).rank) for call in calls)
     start_round(network, *rounds[0], deadline_milliseconds=60_000)
-    network.hub.run_for(RESERVATION_LEASE_SECONDS + 2)
+    cause_outage(network, RESERVATION_LEASE_SECONDS + 2)
     reply = network.hub.start_call(network.rika, later_call)
     network.hub.run_for(RESERVATION_LEASE_SECONDS / 4)
     network.call(fit_call)
     debits = network.hub.loop.run_until_complete(reply).open_debits
     assert [item.epsilon_sum for item in debits] == [sum(dict(rounds).values())] * 2
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only memory records that a run had no check"
-)
-def test_a_plain_run_at_a_silent_hospital_is_stalled_after_a_restart(network, request_ids):
-    network.start_run()
-    network.restart_process()
-    for _ in range(4):
-        network.hub.run_for(hub_calls.OWNER_SILENCE_SECONDS / 2)
-        network.a.report()
-    assert reserve_debits(network, request_ids[0], {"key": 1})["b/visits"].is_stalled

@@ -355,18 +355,16 @@ def test_open_runs_of_a_hospital_that_is_down_refuse_no_margin(cluster, rika, ow
     assert {rika.wait_for_result(run.id).state for run in runs} == {"complete"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a check omits stalled plain runs")
-def test_hospital_that_returns_declines_no_run_after_a_check(cluster, rika, owner):
+def test_hospital_that_returns_is_not_asked_for_a_run_that_has_passed_it(cluster, rika, owner):
     request = approve_request(cluster, rika)
     set_request_cap(owner, rika, "1")
-    with stop_groups(cluster, "hospital-01"), contextlib.suppress(OverloadedError):
+    with stop_groups(cluster, "hospital-01"):
         runs = [rika.submit_run(request.id, deadline_seconds=300)]
         runs.append(rika.submit_run(request.id, margin=50, reuse=False, deadline_seconds=8))
     exclusions = [rika.wait_for_result(run.id).excluded for run in runs]
-    assert not any(exclusions), exclusions
+    assert exclusions == [{}, {"hospital-01": "deadline"}]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no run may pass a checked one")
 def test_checked_runs_of_a_hospital_that_is_down_refuse_no_margin(
     cluster, rika, owner, monkeypatch
 ):
@@ -380,9 +378,7 @@ def test_checked_runs_of_a_hospital_that_is_down_refuse_no_margin(
     assert len(runs) == 2
 
 
-def test_margin_is_refused_while_a_fit_awaits_a_hospital_that_is_down(
-    cluster, rika, owner, monkeypatch
-):
+def test_margin_takes_nothing_from_a_fit_that_awaits_a_hospital_that_is_down(cluster, rika, owner):
     request = approve_request(cluster, rika, **LOGISTIC)
     other = approve_request(cluster, rika)
     cap = owner.get_spending(DATASETS[0]).by_researcher.get("rika", 0) + Decimal("1.01")
@@ -393,9 +389,8 @@ def test_margin_is_refused_while_a_fit_awaits_a_hospital_that_is_down(
             with stop_groups(cluster, "hospital-01"):
                 call = pool.submit(other_client.fit_model, request.id, deadline_seconds=300)
                 wait_until(lambda: rika.list_runs(request_id=request.id))
-                monkeypatch.setattr(run_sender, "RESERVATION_LEASE_SECONDS", 3)
-                with pytest.raises(OverloadedError, match="was not submitted"):
-                    rika.submit_run(other.id, margin=50, deadline_seconds=0.5)
+                run = rika.submit_run(other.id, margin=50, deadline_seconds=0.5)
+            assert rika.wait_for_result(run.id).excluded["hospital-01"] == "deadline"
             assert call.result().excluded == {}
         finally:
             owner.set_policy(DATASETS[0], researcher_cap="default")
@@ -472,21 +467,25 @@ def test_hospital_that_misses_the_retry_too_has_not_paid_in_vain(cluster, rika):
     assert set(fit.contributors) == set(fit.charges)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a plain run has no check")
 def test_later_plain_run_takes_nothing_that_a_fit_has_reserved(cluster, rika, owner, monkeypatch):
     request, other = approve_request(cluster, rika, **LOGISTIC), approve_request(cluster, rika)
     cap = owner.get_spending(DATASETS[0]).by_researcher.get("rika", 0) + Decimal("1.2")
     owner.set_policy(DATASETS[0], researcher_cap=cap)
-    submit_run = AsyncClient.submit_run
+    wait_until(lambda: rika.list_datasets(DATASETS[:1])[0].budget.researcher_cap == cap)
+    submit_run, calls = AsyncClient.submit_run, []
 
-    async def submit_after_plain_run(client, *arguments, **options):
+    async def submit_after_plain_runs(client, *arguments, **options):
         if arguments[-1] == "a/2":
-            await client.wait_for_result((await submit_run(client, other.id)).id)
+            small_run = await submit_run(client, other.id, epsilon="0.15")
+            assert not (await client.wait_for_result(small_run.id)).excluded
+            calls.append(pool.submit(other_client.execute_run, other.id, epsilon="0.5"))
+            await asyncio.to_thread(concurrent.futures.wait, calls, 2)
         return await submit_run(client, *arguments, **options)
 
-    monkeypatch.setattr(AsyncClient, "submit_run", submit_after_plain_run)
-    try:
-        fit = rika.fit_model(request.id, fit_id="a")
-    finally:
-        owner.set_policy(DATASETS[0], researcher_cap="default")
-    assert not fit.excluded
+    monkeypatch.setattr(AsyncClient, "submit_run", submit_after_plain_runs)
+    with cluster.connect("rika") as other_client, concurrent.futures.ThreadPoolExecutor() as pool:
+        try:
+            fit, result = rika.fit_model(request.id, fit_id="a"), calls[0].result()
+        finally:
+            owner.set_policy(DATASETS[0], researcher_cap="default")
+    assert not fit.excluded and result.excluded == {"hospital-01": "researcher_cap"}

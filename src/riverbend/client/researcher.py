@@ -21,7 +21,7 @@ from riverbend.client.repetition import advise_repetition
 from riverbend.client.result_store import KeyBinding, build_status
 from riverbend.client.revoked_signers import compute_revocation_digest
 from riverbend.client.run_reader import read_run
-from riverbend.client.run_sender import RunSender
+from riverbend.client.run_sender import RunSender, needs_reservation
 from riverbend.client.source_lines import locate_sql_errors
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.request_file import (
@@ -48,6 +48,7 @@ from riverbend.system.errors import (
     ConflictError,
     InvalidRequestError,
     NotFoundError,
+    OverloadedError,
     PermissionDeniedError,
 )
 from riverbend.system.text import check_prose, quote_value
@@ -362,12 +363,15 @@ class ResearcherClient(RunSender):
             self._start_fetch(run.request_id)
             # The hub refuses every copy of an invalid run. The request then gives the canonical
             # encoding, or the precise error.
-            with contextlib.suppress(InvalidRequestError):
+            try:
                 encoded, non_text_names = guess_encoding(parameters)
                 guess = msgspec.structs.replace(run, parameters=encoded)
                 return await self._send_run(
                     guess, started_at, is_key_new, non_text_names, is_unchecked=True
                 )
+            except (InvalidRequestError, OverloadedError) as error:
+                if isinstance(error, OverloadedError) and not needs_reservation(error):
+                    raise
         run = await self._complete_run(run, parameters)
         request = await self.get_request_document(run.request_id)
         try:
@@ -385,7 +389,7 @@ class ResearcherClient(RunSender):
             run = replace(run, catalog_number=max(last_number + 1, time.time_ns() // 10**6))
         # The check of a fit has covered all of its rounds.
         if not (is_checked or request.draft.paced) or request.draft.statistic.model:
-            return await self._send_run(run, started_at, is_key_new)
+            return await self._send_plain_run(run, started_at, is_key_new)
         return await self._send_checked_run(run, started_at, is_key_new, quote)
 
     async def _find_last_catalog_number(self, request_id: str) -> int:

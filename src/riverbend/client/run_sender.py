@@ -5,20 +5,29 @@ import collections
 import contextlib
 import functools
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from riverbend.client.affordability import Decline, RunPricing
 from riverbend.client.run_reader import RunReader
+from riverbend.model.design import FIT_ROUND
 from riverbend.model.request_file import (
     parse_dataset_names,
 )
 from riverbend.protocol import documents, hub_calls
 from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.documents import RunDocument
-from riverbend.protocol.reservations import RESERVATION_LEASE_SECONDS, Reservation, ReserveDebits
+from riverbend.protocol.fits import is_counted_run
+from riverbend.protocol.reservations import (
+    NEEDS_RESERVATION_MESSAGE,
+    RESERVATION_LEASE_SECONDS,
+    EpsilonTotals,
+    OpenDebits,
+    Reservation,
+    ReserveDebits,
+)
 from riverbend.system.errors import OverloadedError, RiverbendError, UnavailableError
 
 if TYPE_CHECKING:
@@ -32,6 +41,7 @@ _BLOCKED_STATES = ("rejected", "revoked")
 _MIN_POLL_SECONDS, _MAX_POLL_SECONDS = 0.05, 1.0
 _RELEASE_TIMEOUT_SECONDS = 1.0
 _LIST_TIMEOUT_SECONDS = 5.0
+_MAX_SPARE_EPSILON = 2**50
 
 
 def list_contested_datasets(
@@ -46,6 +56,31 @@ def list_contested_datasets(
             if pricing.find_decline(remainder, epsilons):
                 names.append(budget.dataset)
     return names
+
+
+def compute_spare_epsilon(
+    pricing: RunPricing, reservation: Reservation, epsilons: Sequence[int], is_same_researcher: bool
+) -> int:
+    """Return over half of the most epsilon that later runs can spend beside epsilons."""
+    spare_epsilon = _MAX_SPARE_EPSILON
+    for budget in (status.budget for status in reservation.datasets):
+        debits = [item for item in reservation.open_debits if item.dataset == budget.dataset]
+        remainder = functools.reduce(pricing.add_open_debits, debits, budget)
+        # Such a dataset takes no part in the fit.
+        if pricing.find_decline(remainder, epsilons):
+            continue
+        while spare_epsilon:
+            fields = (False, is_same_researcher, False, 1, spare_epsilon, spare_epsilon)
+            later_budget = pricing.add_open_debits(remainder, OpenDebits(budget.dataset, *fields))
+            if not pricing.find_decline(later_budget, epsilons):
+                break
+            spare_epsilon //= 2
+    return spare_epsilon
+
+
+def needs_reservation(error: OverloadedError) -> bool:
+    """Tell whether the hub admits the refused run only after a check against the earlier ones."""
+    return str(error) == NEEDS_RESERVATION_MESSAGE
 
 
 class RunSender(RunReader):
@@ -83,6 +118,18 @@ class RunSender(RunReader):
         refusal = hub_calls.RefuseAttempts(run.request_id, run.idempotency_key)
         return await self.call_hub(refusal) is None
 
+    async def _send_plain_run(
+        self, run: RunDocument, started_at: float, is_key_new: bool
+    ) -> hub_calls.RunStatus:
+        """Send run without a check of its price, but after any fit whose budget it could take."""
+        try:
+            return await self._send_run(run, started_at, is_key_new)
+        except OverloadedError as error:
+            if not needs_reservation(error) or FIT_ROUND in run.parameters:
+                raise
+        async with self._reserve_debits(run, {run.idempotency_key: run.epsilon}) as (_, end_time):
+            return await self._send_run(run, end_time or started_at, is_key_new)
+
     async def _send_checked_run(
         self, run: RunDocument, started_at: float, is_key_new: bool, quote: "MarginQuote | None"
     ) -> hub_calls.RunStatus:
@@ -108,36 +155,60 @@ class RunSender(RunReader):
         call = ReserveDebits(run.request_id, epsilons, list(run.datasets))
         reservation = await self.call_hub(call)
         call = replace(call, rank=reservation.rank)
-        renewal = asyncio.create_task(self._renew_reservation(call))
-        # The admission of a run ends its reservation, but a fit can end before its last round.
+        renewal = asyncio.create_task(self._renew_reservation(lambda: call))
+        # The admission of a run ends its lease, but a fit can end before its last round.
         needs_release = True
         try:
-            yield await self._wait_for_earlier_runs(run, call, reservation)
-            needs_release = len(epsilons) > 1
+            reservation, silent_owners, wait_end_time = await self._wait_for_earlier_runs(
+                run, call, reservation
+            )
+            call = replace(call, silent_owners=silent_owners)
+            if is_fit := FIT_ROUND in run.parameters:
+                arguments = await self._load_pricing(run.request_id), reservation
+                amounts = [
+                    compute_spare_epsilon(*arguments, list(epsilons.values()), is_same_researcher)
+                    for is_same_researcher in (False, True)
+                ]
+                call = replace(call, spare_epsilons=EpsilonTotals(*amounts))
+            if is_fit or silent_owners:
+                await self.call_hub(call)
+            yield [status.budget for status in reservation.datasets], wait_end_time
+            needs_release = is_fit
         finally:
             renewal.cancel()
             if needs_release:
                 with contextlib.suppress(RiverbendError):
                     await self._hub.call(replace(call, datasets=[]), _RELEASE_TIMEOUT_SECONDS)
 
-    async def _renew_reservation(self, call: ReserveDebits) -> None:
+    async def _renew_reservation(self, get_call: Callable[[], ReserveDebits]) -> None:
         while True:
             await asyncio.sleep(RESERVATION_LEASE_SECONDS / 4)
             with contextlib.suppress(RiverbendError):
-                await self.call_hub(call)
+                await self.call_hub(get_call())
 
     async def _wait_for_earlier_runs(
         self, run: RunDocument, call: ReserveDebits, reservation: Reservation
-    ) -> tuple[list[BudgetStatus], float | None]:
-        """Only the reports after those runs tell whether this one fits too."""
+    ) -> tuple[Reservation, tuple[str, ...], float | None]:
+        """Only the reports after those runs tell whether this one fits too.
+
+        Return the last reply, ReserveDebits.silent_owners, and the time at which any wait ended.
+        """
         pricing, epsilons = await self._load_pricing(run.request_id), list(call.epsilons.values())
         # An earlier run with the same deadline ends in time, and so does a crashed client's lease.
         deadline_seconds = run.deadline_milliseconds / 1000
         timeout_seconds = deadline_seconds + RESERVATION_LEASE_SECONDS
-        start_time, wait_end_time = time.monotonic(), None
-        progress_time, previous_debits = start_time, reservation.open_debits
+        wait_end_time, stall_times = None, dict[str, float]()
+        progress_time, previous_debits = time.monotonic(), reservation.open_debits
         while names := list_contested_datasets(pricing, reservation, epsilons):
-            if (idle_seconds := time.monotonic() - progress_time) > timeout_seconds:
+            now = time.monotonic()
+            stalled_names = (item.dataset for item in reservation.open_debits if item.is_stalled)
+            stall_times = {name: stall_times.get(name, now) for name in stalled_names}
+            # A hospital that is silent for a whole deadline is excluded from any run. A fit that it
+            # has paid a part of is refused instead, and can be continued later.
+            is_down = all(now - stall_times.get(name, now) >= deadline_seconds for name in names)
+            if is_down and is_counted_run(run.parameters):
+                return reservation, tuple(map(documents.get_owner, names)), wait_end_time
+            if (idle_seconds := now - progress_time) > timeout_seconds:
                 raise OverloadedError(
                     f"earlier runs that {names[0]} has not answered could leave too little budget "
                     "for this one, which was not submitted; submit it again once they have ended, "
@@ -148,11 +219,7 @@ class RunSender(RunReader):
             wait_end_time = time.monotonic()
             if reservation.open_debits != previous_debits:
                 progress_time, previous_debits = wait_end_time, reservation.open_debits
-            if wait_end_time - start_time >= deadline_seconds:
-                # A hospital that is silent for a whole deadline is down, and excluded from any run.
-                debits = [item for item in reservation.open_debits if not item.is_stalled]
-                reservation = replace(reservation, open_debits=debits)
-        return [status.budget for status in reservation.datasets], wait_end_time
+        return reservation, (), wait_end_time
 
     async def _list_active_datasets(
         self, request_id: str, datasets: Sequence[str] | None

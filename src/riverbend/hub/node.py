@@ -102,8 +102,9 @@ class HubNode(Node):
         request_api = RequestApi(replica, state, commit)
         request_api.register_calls(self.service)
         NetworkApi(replica, state, commit, self.commit_revocations).register_calls(self.service)
+        is_silent = self._silence.silent_owners.__contains__
         self._reservations = ReservationTable(
-            replica, state, self._proposer, commit, self._silence.silent_owners.__contains__
+            replica, state, self._proposer, commit, is_silent, self.start_task
         )
         self.service.register(ReserveDebits, ["researcher"], self._reservations.reserve_debits)
         state.on_reservation = self._reservations.handle_command
@@ -137,6 +138,7 @@ class HubNode(Node):
         super().handle_applied()
         self._admission.record_answers()
         self._silence.schedule_check()
+        self._reservations.schedule_expiries()
         self._confirmer.propose_confirmations()
         is_timed = self._sync_window and not self._sync_window.done()
         if self.state.generations.is_sync_window_open and not is_timed:

@@ -1,42 +1,45 @@
-"""Orders the checked runs of all clients, so that each check counts the runs that precede it.
+"""Answers the checks of runs with the debits that precede them, and times their leases.
 
-Every replica applies the same reservations in the order of the log, and keeps them only in memory.
-They decide nothing that is committed: a client reads them, and each hospital checks its own budget.
-See journal/bugs/steps-pass-a-limit.md.
+state/reservations.py has the order. See journal/bugs/steps-pass-a-limit.md.
 """
 
 import asyncio
 import collections
+import contextlib
 import functools
 import heapq
 import itertools
 import math
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from typing import Any, NamedTuple
+
+from msgspec.structs import replace
 
 from riverbend.consensus.replica import Replica
 from riverbend.hub.listings import Listings
 from riverbend.hub.proposals import BatchProposer
-from riverbend.hub.state.commands import ReserveRuns
+from riverbend.hub.state.commands import ExpireReservations, ReserveRuns
 from riverbend.hub.state.machine import HubState
-from riverbend.hub.state.run import Phase, Run
+from riverbend.hub.state.reservations import ReservedRun, decode_document
+from riverbend.hub.state.run import Run
 from riverbend.hub.sync_window import wait_for_access
-from riverbend.model.design import FIT_ROUND, split_epsilon
+from riverbend.model.design import split_epsilon
 from riverbend.node.store import Command
 from riverbend.protocol.budgets import BudgetStatus
-from riverbend.protocol.documents import RequestDocument, RunDocument, compute_run_id, get_owner
-from riverbend.protocol.encoding import Signed, decode
-from riverbend.protocol.fits import format_round_key, list_round_keys
+from riverbend.protocol.documents import RequestDocument, compute_run_id, get_owner
+from riverbend.protocol.encoding import decode
+from riverbend.protocol.fits import format_round_key
 from riverbend.protocol.reservations import (
     RESERVATION_LEASE_SECONDS,
-    RETRIED_REASONS,
     OpenDebits,
     ReserveDebits,
 )
-from riverbend.system.errors import InvalidRequestError
+from riverbend.system.errors import InvalidRequestError, UnavailableError
 from riverbend.transport.identity import Identity
 
-_POLL_SECONDS = 0.1
+_TICK_SECONDS = 1.0
+# A client that waits repeats its call far more often than the lease requires.
+_RENEWAL_AGE_SECONDS = RESERVATION_LEASE_SECONDS / 5
 
 
 class _Debit(NamedTuple):
@@ -44,8 +47,6 @@ class _Debit(NamedTuple):
     request_id: str
     epsilon: int
     datasets: frozenset[str]
-    # Whether its run is known to have been admitted without a reservation.
-    is_plain: bool = False
 
 
 class _RequestTerms(NamedTuple):
@@ -54,14 +55,6 @@ class _RequestTerms(NamedTuple):
     datasets: frozenset[str]
     is_paced: bool
     is_library: bool
-
-
-class _ReservedRun(NamedTuple):
-    rank: int
-    expiry_time: float
-    debit: _Debit
-    # The hub adds the retry of a round, so a renewal does not name it.
-    is_retry: bool = False
 
 
 def _sum_epsilons(debits: list[_Debit]) -> int:
@@ -85,10 +78,7 @@ def _check_reservation(call: ReserveDebits, terms: _RequestTerms) -> str:
 
 
 class ReservationTable:
-    """Lower ranks come first. That of a reservation is the log index of its first command.
-
-    A run has the rank of its reservation, or else follows the last one before its admission.
-    """
+    """A lease runs only while the hub could commit its renewal, so no outage ends one."""
 
     def __init__(
         self,
@@ -97,23 +87,19 @@ class ReservationTable:
         proposer: BatchProposer,
         commit_command: Callable[[Command], Awaitable[Any]],
         is_silent: Callable[[str], bool],
+        start_task: Callable[[Coroutine[Any, Any, None]], "asyncio.Task[None]"],
     ) -> None:
         self._replica = replica
         self._state = state
         self._proposer = proposer
         self._commit_command = commit_command
         self._is_silent = is_silent
+        self._start_task = start_task
         self._listings = Listings(state)
-        self._get_time = asyncio.get_running_loop().time
-        self._last_index = 0
-        # When this process first applied a command that was not replayed, or that followed an
-        # outage in which leases expired, and when it applied the last one.
-        self._start_time = self._last_command_time = 0.0
-        # Each is by run id. A running run that came with a snapshot or was replayed has rank 0.
-        self._reserved_runs: dict[str, _ReservedRun] = {}
-        self._running_ranks: dict[str, int] = {}
+        # Each is by run id.
+        self._lease_ages: dict[str, float] = {}
         self._running_debits: dict[str, _Debit] = {}
-        self._plain_run_ids: set[str] = set()
+        self._lease_timer: asyncio.Task[None] | None = None
         self._load_terms = functools.lru_cache(8192)(self._read_terms)
 
     def _read_terms(self, request_id: str) -> _RequestTerms:
@@ -124,64 +110,33 @@ class ReservationTable:
 
     def record_run_change(self, run: Run) -> None:
         """Note that run has entered a phase."""
-        if run.phase == Phase.RUNNING:
-            reserved = self._reserved_runs.pop(run.id, None)
-            is_replayed = not self._proposer.get_incarnation()
-            # The reservation of a replayed admission is unknown, and may precede any other.
-            default_rank = 0 if is_replayed else self._last_index + 1
-            self._running_ranks[run.id] = reserved.rank if reserved else default_rank
-            if not (reserved or run.is_resumed or is_replayed):
-                self._plain_run_ids.add(run.id)
-        else:
-            self._plain_run_ids.discard(run.id)
-            rank = self._running_ranks.pop(run.id, None)
-            self._running_debits.pop(run.id, None)
-            is_closed = rank is not None and run.phase == Phase.CLOSED
-            if is_closed and set(run.answers) & set(RETRIED_REASONS):
-                self._reserve_retry(run, rank or self._last_index + 1)
+        self._running_debits.pop(run.id, None)
+        self._lease_ages.pop(run.id, None)
 
-    def _reserve_retry(self, run: Run, rank: int) -> None:
-        """If run is a later round of a fit, let its retry keep rank for those who missed it."""
-        document = decode(decode(run.signed, Signed).payload, RunDocument)
-        keys = list_round_keys(document.parameters)
-        if keys[:1] == [document.idempotency_key] and self._proposer.get_incarnation():
-            names = (
-                n for n in document.datasets if run.get_answer(get_owner(n)) in RETRIED_REASONS
-            )
-            debit = _Debit(run.researcher, document.request_id, document.epsilon, frozenset(names))
-            run_id = compute_run_id(run.researcher, document.request_id, keys[1])
-            expiry_time = self._get_time() + RESERVATION_LEASE_SECONDS
-            self._reserved_runs[run_id] = _ReservedRun(rank, expiry_time, debit, is_retry=True)
+    def handle_command(self, command: ReserveRuns) -> None:
+        """Renew the leases of a command that has been applied."""
+        self._lease_ages |= dict.fromkeys(command.epsilons, 0.0)
 
-    def handle_command(self, index: int, command: ReserveRuns) -> None:
-        """Add, renew or end a reservation."""
-        self._last_index = index
-        if not self._proposer.get_incarnation():
-            # It may be replayed long after its proposal. A live reservation is renewed.
-            return
-        now, datasets = self._get_time(), frozenset(command.datasets)
-        self._start_time = self._start_time or now
-        runs = {key: item for key, item in self._reserved_runs.items() if item.expiry_time > now}
-        may_follow_outage = now - self._last_command_time > RESERVATION_LEASE_SECONDS / 2
-        if may_follow_outage and len(runs) < len(self._reserved_runs):
-            self._start_time = now
-        self._last_command_time = now
-        ranks = {runs[run_id].rank for run_id in command.epsilons if run_id in runs}
-        ranks |= {command.rank} - {0}
-        # A renewal replaces the whole reservation, which so stays within one run or one fit.
-        runs = {
-            key: item
-            for key, item in runs.items()
-            if item.rank not in ranks
-            or item.debit[:2] != (command.researcher, command.request_id)
-            or (item.is_retry and datasets)
-        }
-        rank = min([*ranks, index])
-        for run_id, epsilon in command.epsilons.items():
-            if datasets and not self._state.runs.find_entry(run_id):
-                debit = _Debit(command.researcher, command.request_id, epsilon, datasets)
-                runs[run_id] = _ReservedRun(rank, now + RESERVATION_LEASE_SECONDS, debit)
-        self._reserved_runs = runs
+    def schedule_expiries(self) -> None:
+        """Keep timing the leases for as long as a run is reserved."""
+        is_timed = self._lease_timer and not self._lease_timer.done()
+        if (self._state.reservations.rows or self._lease_ages) and not is_timed:
+            self._lease_timer = self._start_task(self._time_leases())
+
+    async def _time_leases(self) -> None:
+        """Ticks are counted, since the clock also advances while this process is paused."""
+        while self._state.reservations.rows:
+            await asyncio.sleep(_TICK_SECONDS)
+            with contextlib.suppress(UnavailableError):
+                await self._replica.read_barrier()
+                ages = self._lease_ages = {
+                    run_id: self._lease_ages.get(run_id, 0.0) + _TICK_SECONDS
+                    for run_id in self._state.reservations.list_leased_ids()
+                }
+                run_ids = [key for key, age in ages.items() if age >= RESERVATION_LEASE_SECONDS]
+                if run_ids and self._replica.is_leader:
+                    await self._commit_command(ExpireReservations(run_ids))
+        self._lease_ages.clear()
 
     async def reserve_debits(self, caller: Identity, call: ReserveDebits) -> object:
         """Answer ReserveDebits."""
@@ -194,12 +149,17 @@ class ReservationTable:
             for key, epsilon in call.epsilons.items()
         }
         names = sorted(set(call.datasets))
-        command = ReserveRuns(caller.name, call.request_id, epsilons, names, call.rank)
+        silent_owners = tuple(sorted(set(map(get_owner, names)).intersection(call.silent_owners)))
+        command = ReserveRuns(
+            caller.name, call.request_id, epsilons, names, call.rank, silent_owners
+        )
         # Otherwise the submission is refused, with its precise cause.
         if state.requests.find_state(call.request_id) == "integrated":
             self._listings.find_request(caller, call.request_id)
             terms = self._load_terms(call.request_id)
             first_key = _check_reservation(call, terms)
+            if len(terms.epsilons) > 1:
+                command = replace(command, spare_epsilons=call.spare_epsilons)
             # Later rounds are not counted toward max_runs, so they need the first.
             has_first_run = first_key in call.epsilons or state.runs.find_entry(
                 compute_run_id(caller.name, call.request_id, first_key)
@@ -207,44 +167,34 @@ class ReservationTable:
             if has_first_run and self._needs_commit(command):
                 await self._proposer.open_store()
                 await self._commit_command(command)
-        while self._find_reserved_run(command) and self._may_lack_fit():
-            await asyncio.sleep(_POLL_SECONDS)
         datasets = self._listings.list_datasets(call.datasets, True, caller)
-        reserved = self._find_reserved_run(command)
-        return datasets, self._sum_open_debits(command), reserved.rank if reserved else 0
+        if not (run_ids := self._list_leased_ids(command)):
+            # A run that was admitted earlier waits for no other.
+            return datasets, [], 0
+        reserved = state.reservations.rows[run_ids[0]]
+        return datasets, self._sum_open_debits(reserved), reserved.rank
 
-    def _may_lack_fit(self) -> bool:
-        """Tell whether a fit with an open round may not have renewed since _start_time."""
-        if self._get_time() > self._start_time + RESERVATION_LEASE_SECONDS / 2:
-            return False
-        known_keys = {item.debit[:2] for item in self._reserved_runs.values()}
-        runs = self._state.runs.running.values()
-        debits = (self._running_debits.get(run.id) or self._read_debit(run) for run in runs)
-        # Only the rounds before the last leave a reservation to renew.
-        return any(
-            debit.epsilon in self._load_terms(debit.request_id).epsilons[:-1]
-            for debit in debits
-            if debit.datasets and debit[:2] not in known_keys
-        )
-
-    def _find_reserved_run(self, command: ReserveRuns) -> _ReservedRun | None:
-        return next(filter(None, map(self._reserved_runs.get, command.epsilons)), None)
+    def _list_leased_ids(self, command: ReserveRuns) -> list[str]:
+        rows, running = self._state.reservations.rows, self._state.runs.running
+        return [run_id for run_id in command.epsilons if run_id in rows and run_id not in running]
 
     def _needs_commit(self, command: ReserveRuns) -> bool:
-        """A client that waits repeats its call far more often than the lease requires."""
-        if not (command.datasets and (reserved := self._find_reserved_run(command))):
+        if not (run_ids := self._list_leased_ids(command)):
             return True
-        is_due = reserved.expiry_time - self._get_time() < RESERVATION_LEASE_SECONDS * 0.8
-        return is_due or reserved.debit.datasets != frozenset(command.datasets)
+        row = self._state.reservations.rows[run_ids[-1]]
+        stored = list(row.datasets), row.silent_owners, row.spare_epsilons
+        is_due = self._lease_ages.get(run_ids[-1], math.inf) >= _RENEWAL_AGE_SECONDS
+        return is_due or stored != (command.datasets, command.silent_owners, command.spare_epsilons)
 
     def _iterate_reserved_debits(self, rank: int) -> Iterator[_Debit]:
         """Yield the debits reserved before rank, less those that max_runs or a revocation bars."""
-        now = self._get_time()
+        table = self._state.reservations
         # By request and the researcher for whom max_runs counts, and then by reservation.
         groups = collections.defaultdict[tuple[str, str], dict[int, list[_Debit]]](dict)
-        for other in self._reserved_runs.values():
-            if other.rank < rank and other.expiry_time > now:
-                debit = other.debit
+        for other in map(table.rows.__getitem__, table.list_leased_ids()):
+            if other.rank < rank:
+                datasets = frozenset(other.datasets)
+                debit = _Debit(other.researcher, other.request_id, other.epsilon, datasets)
                 is_library = self._load_terms(debit.request_id).is_library
                 group = groups[debit.request_id, debit.researcher if is_library else ""]
                 group.setdefault(other.rank, []).append(debit)
@@ -259,45 +209,41 @@ class ReservationTable:
                 names = [n for n in debit.datasets if get_owner(n) not in quota.revoked_owners]
                 yield debit._replace(datasets=frozenset(names))
 
-    def _iterate_debits(self, rank: int, datasets: frozenset[str]) -> Iterator[tuple[str, _Debit]]:
+    def _iterate_debits(self, reserved: ReservedRun) -> Iterator[tuple[str, _Debit]]:
         """A hospital's report of a debit precedes its answer, so an answered run is omitted."""
-        for debit in self._iterate_reserved_debits(rank):
-            yield from ((name, debit) for name in debit.datasets & datasets)
-        for dataset in datasets:
+        rows = self._state.reservations.rows
+        for debit in self._iterate_reserved_debits(reserved.rank):
+            yield from ((name, debit) for name in debit.datasets.intersection(reserved.datasets))
+        for dataset in reserved.datasets:
             for run in self._state.runs.inboxes.get(get_owner(dataset), {}).values():
-                if self._running_ranks.get(run.id, 0) < rank:
+                has_lower_rank = run.id in rows and rows[run.id].rank < reserved.rank
+                if has_lower_rank or run.sequence <= reserved.last_sequence:
                     debit = self._running_debits.get(run.id) or self._read_debit(run)
                     if dataset in debit.datasets:
                         yield dataset, debit
 
     def _read_debit(self, run: Run) -> _Debit:
-        document = decode(decode(run.signed, Signed).payload, RunDocument)
+        document = decode_document(run.signed)
         datasets = frozenset(() if document.is_check else document.datasets)
-        is_plain = run.id in self._plain_run_ids and FIT_ROUND not in document.parameters
-        debit = _Debit(run.researcher, document.request_id, document.epsilon, datasets, is_plain)
+        debit = _Debit(run.researcher, document.request_id, document.epsilon, datasets)
         self._running_debits[run.id] = debit
         return debit
 
-    def _sum_open_debits(self, command: ReserveRuns) -> list[OpenDebits]:
-        """A run that was admitted earlier has no reservation, and waits for no other."""
-        if not (reserved := self._find_reserved_run(command)):
-            return []
-        groups = collections.defaultdict[tuple[str, bool, bool, bool, bool], list[_Debit]](list)
-        for dataset, debit in self._iterate_debits(reserved.rank, reserved.debit.datasets):
-            is_same_request = debit.request_id == command.request_id
-            is_same_researcher = debit.researcher == command.researcher
-            terms = self._load_terms(debit.request_id)
-            is_stalled = debit.is_plain and self._is_silent(get_owner(dataset))
-            key = dataset, is_same_request, is_same_researcher, terms.is_paced, is_stalled
-            groups[key].append(debit)
+    def _sum_open_debits(self, reserved: ReservedRun) -> list[OpenDebits]:
+        groups = collections.defaultdict[tuple[str, bool, bool, bool], list[_Debit]](list)
+        for dataset, debit in self._iterate_debits(reserved):
+            is_same_request = debit.request_id == reserved.request_id
+            is_same_researcher = debit.researcher == reserved.researcher
+            is_paced = self._load_terms(debit.request_id).is_paced
+            groups[dataset, is_same_request, is_same_researcher, is_paced].append(debit)
         return [
             OpenDebits(
-                *key[:4],
+                *key,
                 run_count=len(debits),
                 epsilon_sum=_sum_epsilons(debits),
                 epsilon_norm=math.isqrt(sum(debit.epsilon**2 for debit in debits) - 1) + 1,
                 max_charge=self._sum_caps(key[0], debits),
-                is_stalled=key[4],
+                is_stalled=self._is_silent(get_owner(key[0])),
             )
             for key, debits in sorted(groups.items())
         ]

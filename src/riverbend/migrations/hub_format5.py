@@ -13,6 +13,7 @@ def convert_tables(old: Format4State, database: apsw.Connection, _epoch: int) ->
     old.flush()
     database.execute(
         "CREATE TABLE model_requests (request INTEGER PRIMARY KEY, round_count INTEGER);"
+        "CREATE TABLE reserved_runs (run_id TEXT PRIMARY KEY, record BLOB) WITHOUT ROWID;"
     )
     # Decoding only the documents with this field's name keeps the conversion short.
     query = "SELECT * FROM request_documents WHERE instr(document, CAST('formula' AS BLOB))"

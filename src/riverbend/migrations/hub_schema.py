@@ -79,6 +79,8 @@ CREATE INDEX archivable_closures ON closures (attempt) WHERE is_archivable;
 CREATE TABLE run_records (attempt INTEGER PRIMARY KEY, record BLOB);
 -- The answers since the records of running attempts were written.
 CREATE TABLE answer_batches (id INTEGER PRIMARY KEY, answers BLOB);
+-- record is a ReservedRun.
+CREATE TABLE reserved_runs (run_id TEXT PRIMARY KEY, record BLOB) WITHOUT ROWID;
 -- The delivered partials that the hub has lost, and asks their owners for.
 CREATE TABLE missing_partials (owner TEXT, run_id TEXT, PRIMARY KEY (owner, run_id)) WITHOUT ROWID;
 CREATE INDEX missing_partials_by_run ON missing_partials (run_id);

@@ -12,6 +12,18 @@ from riverbend.protocol.hub_calls import HUB_RESTORED_REASON, DatasetStatus
 RESERVATION_LEASE_SECONDS = 15.0
 # The answers to a later round of a fit for which a hospital is asked once more.
 RETRIED_REASONS = ("deadline", "failed", HUB_RESTORED_REASON)
+# That of the OverloadedError after which a client reserves a plain run.
+NEEDS_RESERVATION_MESSAGE = (
+    "an earlier fit could need the budget that this run would take; submit the run again once the "
+    "fit has ended"
+)
+
+
+class EpsilonTotals(msgspec.Struct, frozen=True, array_like=True):
+    """A sum of epsilons over all researchers, and its part that is of a fit's own researcher."""
+
+    total: Count = 0
+    same_researcher: Count = 0
 
 
 class OpenDebits(msgspec.Struct, frozen=True, array_like=True):
@@ -27,7 +39,7 @@ class OpenDebits(msgspec.Struct, frozen=True, array_like=True):
     epsilon_norm: Count
     # The most that the caps of their requests and researchers allow. None is no limit.
     max_charge: Count | None = None
-    # Whether the hospital has stopped reporting, and each run is a plain one, without a check.
+    # Whether the hospital has stopped reporting.
     is_stalled: bool = False
 
 
@@ -50,5 +62,10 @@ class ReserveDebits(Call[Reservation], frozen=True):
     epsilons: Annotated[dict[Name, Count], msgspec.Meta(min_length=1, max_length=100)]
     # Empty ends the reservation.
     datasets: list[Name]
-    # That of an earlier reply, which a replica that has restarted since does not know.
+    # That of an earlier reply. The hub lacks it after a restore, or once the lease has expired.
     rank: Count = 0
+    # The hospitals that the check has awaited for a whole deadline. The admission excludes them.
+    silent_owners: tuple[Name, ...] = ()
+    # For a fit: what later runs may spend without taking its budget. Beyond that, the hub admits
+    # only runs with a reservation.
+    spare_epsilons: EpsilonTotals = EpsilonTotals()

@@ -10,6 +10,7 @@ from riverbend.protocol.encoding import Count, Name, Signed, encode
 from riverbend.protocol.fits import is_counted_run
 from riverbend.protocol.hub_calls import Report
 from riverbend.protocol.network_records import Departure
+from riverbend.protocol.reservations import EpsilonTotals
 from riverbend.transport.identity import Identity, RevocationList
 
 
@@ -171,13 +172,22 @@ class ShareDeadlines(FencedCommand, frozen=True):
 
 
 class ReserveRuns(Command, frozen=True):
-    """Order a ReserveDebits, whose epsilons are here by run id. It changes no table."""
+    """Order a ReserveDebits, whose epsilons are here by run id."""
 
     researcher: Name
     request_id: Name
     epsilons: dict[Name, Count]
     datasets: list[Name]
     rank: Count = 0
+    silent_owners: tuple[Name, ...] = ()
+    # None unless it is of a fit.
+    spare_epsilons: EpsilonTotals | None = None
+
+
+class ExpireReservations(Command, frozen=True):
+    """End the reservations of runs whose lease the leader has found expired."""
+
+    run_ids: list[Name]
 
 
 class ArchivedRun(_Record, frozen=True):
@@ -299,6 +309,7 @@ HubCommand = (
     | OpenStore
     | ShareDeadlines
     | ReserveRuns
+    | ExpireReservations
     | CommitArchive
     | AddRequest
     | RefuseRunAttempts

@@ -17,6 +17,7 @@ from riverbend.hub.state.recovery.departures import DepartureRecovery
 from riverbend.hub.state.recovery.generations import Generations
 from riverbend.hub.state.recovery.results import ResultRecovery
 from riverbend.hub.state.requests import RequestTable, RunQuota
+from riverbend.hub.state.reservations import ReservedRunTable
 from riverbend.hub.state.run import ClockReading, Run
 from riverbend.hub.state.runs import RunEntry, RunTable
 from riverbend.hub.state.verdicts import VerdictRule
@@ -83,7 +84,7 @@ class HubState:
         self.on_owner_change: Callable[[str], None] = lambda _: None
         self.on_epoch: Callable[[], None] = lambda: None
         self.on_deadlines: Callable[[commands.ShareDeadlines], None] = lambda _: None
-        self.on_reservation: Callable[[int, commands.ReserveRuns], None] = lambda *_: None
+        self.on_reservation: Callable[[commands.ReserveRuns], None] = lambda _: None
         # The runs that each owner has answered since this process started. It decides nothing here.
         self.answer_counts: collections.Counter[str] = collections.Counter()
         # The same holds for each owner's last Report.load.
@@ -102,7 +103,8 @@ class HubState:
         self.requests = RequestTable(store)
         self.attempts = AttemptTable(store)
         self.votes = VoteTable(store, self.owners, self.on_request_change, notify_owner)
-        self.runs = RunTable(store, self.on_run_change)
+        self.runs = RunTable(store, self._handle_run_change)
+        self.reservations = ReservedRunTable(store, self.runs)
         self.verdicts = VerdictRule(self.runs, self.owners, notify_owner)
         self.results = ResultRecovery(
             store, self.blobs, self.requests, self.votes, self.runs, self.verdicts, notify_owner
@@ -111,6 +113,10 @@ class HubState:
         self.generations = Generations(
             store, self.owners, self.votes, self.verdicts, self.results, notify_owner
         )
+
+    def _handle_run_change(self, run: Run) -> None:
+        self.reservations.record_run_change(run)
+        self.on_run_change(run)
 
     def observe_membership(self, index: int) -> None:
         """Accept only the blobs whose copies were counted under the membership at index."""
@@ -174,7 +180,10 @@ class HubState:
             case commands.ShareDeadlines():
                 self.on_deadlines(command)
             case commands.ReserveRuns():
-                self.on_reservation(index, command)
+                self.reservations.reserve_runs(index, command)
+                self.on_reservation(command)
+            case commands.ExpireReservations():
+                self.reservations.delete_leased_rows(command.run_ids)
             case commands.CommitArchive():
                 self._commit_archive(command)
             case commands.DrawChangeNumber():
@@ -254,7 +263,9 @@ class HubState:
             if admission.attempt_id:
                 attempt = Attempt.from_id(admission.attempt_id)
                 self.attempts.check_attempt(admission.run_id, attempt, generations.current)
+        reserved_rows = self.reservations.check_admission(admission)
         run = self.verdicts.open_run(admission, quota, generations.current, clock)
+        self.reservations.record_admission(run, reserved_rows)
         return RunEntry(run.researcher, admission.fingerprint, [], run)
 
     def _refuse_attempts(self, command: commands.RefuseRunAttempts) -> Attempt | None:

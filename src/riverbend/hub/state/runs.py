@@ -65,7 +65,7 @@ class RunTable:
         self._open_entries: dict[str, RunEntry] = {}
         self._unsaved_runs: dict[int, Run] = {}
         self._unsaved_answers: list[_RecordedAnswer] = []
-        self._last_sequence: int = max(
+        self.last_sequence: int = max(
             store.fetch_value(f"SELECT MAX(attempt) FROM {table}") or 0
             for table in ("run_records", "closures")
         )
@@ -140,7 +140,7 @@ class RunTable:
 
     def add_attempt(self, run: Run) -> None:
         """Give run the next sequence, and store it."""
-        run.sequence = self._last_sequence = self._last_sequence + 1
+        run.sequence = self.last_sequence = self.last_sequence + 1
         self._enter_phase(run)
 
     def show_attempt(self, run: Run, fingerprint: bytes | None = None) -> None:
