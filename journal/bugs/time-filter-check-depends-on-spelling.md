@@ -24,11 +24,9 @@ The cost is that `max(age) ... WHERE age < 65` is refused although it only censo
 **Regressions of that fix.** The next model tester found that chained flags took exponential time at submission, that `flag NOT IN (0)` and a list parameter passed as lower limits, and that a window of
 visits after a fixed origin was refused. Each test is now visited once, and those forms are judged rightly, as are nested and exhaustive `CASE`s. In repairing them it showed that two columns which one
 `SELECT *` passes on counted as one value, which refused `WHERE age < 80`. That repair in turn refused a landmark in a nested `CASE`, and `max(flag) = 1`, which asks for one row only. Both are accepted again. A number in a list of texts, as in `flag IN ('1')`, then passed as never matching, and is refused now.
-A flag that is tested with `LIKE`, and `max(date - origin)` within a window of visits, are still refused although they lose no later time.
 
-**Open.** Three of the tester's 66 forms limit the time through other rows or another aggregate, and are accepted: `NOT EXISTS` of a later visit, `HAVING max(x)` beside `arg_min(x, ...)`,
-and an inner join with the events of a window. Following each aggregate to its rows would find the first two, but would equate the start and the end of `max(admit_date) - min(admit_date)`, on which the
-other rules depend. That was not built. A check on the bound plan, which knows that a maximum bounds every row, is left to try. The first form is an expected failure.
+**Later.** Three of the tester's 66 forms limit the time through other rows or another aggregate. [A check on the bound plan](life-table-limited-through-other-rows.md) finds them, and that change also
+accepts a flag that is tested with `LIKE`, and `max(date - origin)` within a window of visits.
 
 **Tests.** `test_life_table_with_lost_times_is_refused`, `test_exhaustive_case_needs_no_else` and `test_lower_limit_is_accepted_in_any_spelling`
 in `tests/inference/test_estimator_inputs.py`.

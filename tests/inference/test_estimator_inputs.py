@@ -2,6 +2,7 @@
 
 import math
 import types
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -10,6 +11,8 @@ import pytest
 from riverbend import InvalidRequestError, inference
 from riverbend.client.estimates import check_draft, dry_run_draft
 from riverbend.engine.reference.executor import prepare_statistic
+from riverbend.inference import time_filters
+from riverbend.inference.limited_keys import list_limited_keys
 from riverbend.inference.redundant_tests import list_redundant_tests
 from riverbend.inference.time_filters import TimeTrace
 from riverbend.model.request_file import load_request_draft
@@ -61,9 +64,13 @@ def run_sql(snapshot):
         plan, statistic = compile_sql(sql, 1, **sections), make_statistic(sql, 1, **sections)
         result = release_values(plan.release, prepare_statistic(plan, snapshot).execute({}))
         draft = types.SimpleNamespace(statistic=statistic)
-        tests = list_redundant_tests(statistic, plan.release, [SCHEMA])
         result.request = RequestDocument(
-            author="rika", draft=draft, release=plan.release, columns_read=(), redundant_tests=tests
+            author="rika",
+            draft=draft,
+            release=plan.release,
+            columns_read=(),
+            redundant_tests=list_redundant_tests(statistic, plan.release, [SCHEMA]),
+            limited_keys=list_limited_keys(statistic, plan.release, [SCHEMA]),
         )
         return result
 
@@ -362,7 +369,7 @@ def test_noise_of_a_mean_near_its_bound_is_covered():
             )
             for test in ("age < length_of_stay + 50", "if(p.age < p.length_of_stay + 50, 1, 0) = 1")
         ),
-        pytest.param(
+        (
             select_rows(
                 f"{DATES_BY_ID} a WHERE NOT EXISTS (FROM visits b "
                 "WHERE b.patient_id = a.id AND b.admit_date > a.first + 900)",
@@ -370,9 +377,6 @@ def test_noise_of_a_mean_near_its_bound_is_covered():
             ),
             DECLARED_TIMES,
             "in sql drops",
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="it limits rows, not the time"
-            ),
         ),
         (
             select_rows(
@@ -437,18 +441,13 @@ def test_complete_life_table_is_accepted(run_sql, sql):
                 ("CASE WHEN month < 1 THEN 'short' END", "flag IS NULL"),
                 ("CASE WHEN month < 1 THEN 0 WHEN month < 3 THEN 1 ELSE 2 END", "flag IN (1, 2)"),
                 ("0", "month > flag"),
+                ("if(month < 1, 'excluded: short', 'included')", "flag NOT LIKE 'excluded%'"),
+                ("if(month < 1, 'short', 'long')", "starts_with(upper(flag), 'L')"),
                 ("if(month > 0, if(age >= 0, 1, 0), 0)", "flag = 1"),
                 ("if(age >= 0, if(month < 3, 'a', 'b'), NULL)", "flag IS NOT NULL AND month > 0"),
                 ("CASE WHEN month < 1 THEN 'short' END", "flag IS DISTINCT FROM 'short'"),
                 (BINS.format("WHEN month >= 3 THEN"), "flag IS NOT NULL AND month > 0"),
             )
-        ),
-        pytest.param(
-            "(SELECT *, if(month < 1, 'excluded: short', 'included') AS flag FROM patients)",
-            *("month", "flag NOT LIKE 'excluded%'", "month > 0"),
-            marks=pytest.mark.xfail(
-                strict=True, raises=InvalidRequestError, reason="LIKE is not evaluated"
-            ),
         ),
         ("patients", "month", "NOT (died AND month = 0)", "NOT died OR month > 0"),
         (
@@ -554,6 +553,15 @@ def test_each_flag_of_a_chain_is_examined_once():
         source = f"(SELECT *, {flag} AS f{index + 1} FROM {source})"
     root = parse_sql(PATIENTS + select_rows(f"{source} WHERE f10 = 1"))
     assert 1 <= len(list(TimeTrace(root, "t").list_time_filters(["n"]))) <= 2
+
+
+def test_a_long_case_is_examined_once():
+    bins = " ".join(f"WHEN last - first BETWEEN {i} AND {i + 6} THEN {i}" for i in range(0, 350, 7))
+    source = f"{DATES} WHERE last > first AND treated AND last - first > 3"
+    trace = TimeTrace(parse_sql(select_rows(source, f"CASE {bins} END")), "t")
+    with mock.patch.object(time_filters, "is_exhaustive", return_value=True) as is_exhaustive:
+        assert not list(trace.list_time_filters(["n"]))
+    assert is_exhaustive.call_count == 1
 
 
 def test_a_union_by_name_may_have_a_shorter_branch():

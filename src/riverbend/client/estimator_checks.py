@@ -8,6 +8,7 @@ from msgspec import UNSET
 from riverbend.aggregator.combine import build_table, read_columns
 from riverbend.aggregator.totals import Totals, add_partials
 from riverbend.inference.cells import ColumnKind, check_columns
+from riverbend.inference.limited_keys import list_limited_keys
 from riverbend.inference.lineage import trace_scanned_names
 from riverbend.inference.redundant_tests import list_redundant_tests
 from riverbend.inference.survival import estimate_survival
@@ -38,9 +39,14 @@ class LocalResult:
         parameters: Mapping[str, ParameterValue],
     ) -> None:
         self.release = release = totals.release
-        tests = list_redundant_tests(draft.statistic, release, schemas) or UNSET
+        arguments = draft.statistic, release, list(schemas)
         self.request = RequestDocument(
-            author="", draft=draft, release=release, columns_read=(), redundant_tests=tests
+            author="",
+            draft=draft,
+            release=release,
+            columns_read=(),
+            redundant_tests=list_redundant_tests(*arguments) or UNSET,
+            limited_keys=list_limited_keys(*arguments) or UNSET,
         )
         table = build_table(release, read_columns(totals, parameters))
         self.columns, self.rows, self.noise_intervals = table.columns, table.rows, table.intervals

@@ -97,6 +97,7 @@ class ResearcherClient(RunSender):
         return distinct_schemas
 
     def _build_request(self, draft: RequestDraft, schemas: dict[str, Schema]) -> RequestDocument:
+        from riverbend.inference.limited_keys import list_limited_keys
         from riverbend.inference.redundant_tests import list_redundant_tests
         from riverbend.query.analysis.unmatched_conditions import refuse_unmatched_conditions
         from riverbend.query.analysis.unmatched_texts import (
@@ -131,6 +132,7 @@ class ResearcherClient(RunSender):
         warnings = (list_unmatched_parameters(plans[name], schemas[name], texts) for name in plans)
         ranges = list_parameter_ranges(plan, draft.statistic.own_parameters)
         tests = list_redundant_tests(draft.statistic, plan.release, schemas.values())
+        limited_keys = list_limited_keys(draft.statistic, plan.release, schemas.values())
         return RequestDocument(
             author=self.name,
             draft=draft,
@@ -139,6 +141,7 @@ class ResearcherClient(RunSender):
             has_unmatched_values=any(warnings) or msgspec.UNSET,
             parameter_ranges=ranges or msgspec.UNSET,
             redundant_tests=tests or msgspec.UNSET,
+            limited_keys=limited_keys or msgspec.UNSET,
         )
 
     async def check_request(self, source: RequestSource) -> "RequestCheck":

@@ -4,14 +4,17 @@ import itertools
 import math
 import operator
 from collections.abc import Callable, Mapping
+from typing import Any
 
+import numpy as np
 from sqlglot import exp
 
+from riverbend.inference.periods import Array
 from riverbend.query.analysis.domains import Domain
 from riverbend.query.syntax.parsing import unwrap_parentheses
 
 _MAX_ASSIGNMENT_COUNT = 10_000
-_OPERATORS: dict[type[exp.Expr], Callable[[float, float], bool]] = {
+_OPERATORS: dict[type[exp.Expr], Callable[[Array, float], Any]] = {
     exp.LT: operator.lt,
     exp.LTE: operator.le,
     exp.GT: operator.gt,
@@ -19,8 +22,8 @@ _OPERATORS: dict[type[exp.Expr], Callable[[float, float], bool]] = {
     exp.EQ: operator.eq,
     exp.NEQ: operator.ne,
 }
-# Evaluates a condition, given a value for the text of each of its variables.
-_Condition = Callable[[Mapping[str, float]], bool]
+# Evaluates a condition for each assignment, given the values for the text of each variable.
+_Condition = Callable[[Mapping[str, Array]], Any]
 # By its text, each variable and the numbers that it is compared with.
 _Thresholds = dict[str, tuple[exp.Expr, set[float]]]
 
@@ -35,8 +38,9 @@ def is_exhaustive(
     samples = [_list_samples(sorted(items), infer_domain(n)) for n, items in thresholds.values()]
     if math.prod(map(len, samples)) > _MAX_ASSIGNMENT_COUNT:
         return False
-    assignments = (dict(zip(thresholds, item, strict=True)) for item in itertools.product(*samples))
-    return all(any(condition(item) for condition in conditions) for item in assignments)
+    assignments = np.reshape(list(itertools.product(*samples)), (-1, len(samples)))
+    values = dict(zip(thresholds, assignments.T, strict=True))
+    return bool(np.any([condition(values) for condition in conditions], 0).all())
 
 
 def _list_samples(thresholds: list[float], domain: Domain) -> list[float]:
@@ -59,8 +63,9 @@ def _compile_condition(node: exp.Expr, thresholds: _Thresholds) -> _Condition:
         node = exp.and_(node.this >= low, node.this <= high)
     if isinstance(node, exp.And | exp.Or | exp.Not):
         parts = [_compile_condition(item, thresholds) for item in node.iter_expressions()]
-        combine, is_negated = any if isinstance(node, exp.Or) else all, isinstance(node, exp.Not)
-        return lambda values: combine(part(values) for part in parts) != is_negated
+        combine = np.any if isinstance(node, exp.Or) else np.all
+        is_negated = isinstance(node, exp.Not)
+        return lambda values: combine([part(values) for part in parts], 0) != is_negated
     # Any other condition is a variable of its own, which is 0 where it is false.
     variable, threshold, compare = node, 0.0, _OPERATORS[exp.NEQ]
     if type(node) in _OPERATORS and node.expression.is_number:

@@ -4,11 +4,12 @@ import functools
 from collections.abc import Callable
 
 from sqlglot import exp
-from sqlglot.optimizer.simplify import simplify
 
 from riverbend.inference.case_coverage import is_exhaustive
 from riverbend.inference.sql_sources import resolve_column
+from riverbend.query.render.evaluation import execute_query
 from riverbend.query.syntax.parsing import get_function_name, unwrap_parentheses
+from riverbend.system.errors import InvalidRequestError
 
 # A condition, and whether it is negated.
 _Condition = tuple[exp.Expr, bool]
@@ -23,13 +24,17 @@ def list_flag_conditions(
 
     Return None unless the branch that a row takes decides whether it passes test.
     """
-    if not isinstance(test, exp.Predicate) or test.find(exp.Query):
+    if test.find(exp.Query) or isinstance(test, exp.Column | exp.Join):
         return None
-    operands = [item for item in test.iter_expressions() if item.find(exp.Column)]
-    if len(operands) != 1:
-        return None
-    flag = _resolve_value(operands[0], has_outer_joins)
-    evaluate = functools.partial(_evaluate_test, test, operands[0], is_negated)
+    operand, flag = test, None
+    while flag is None:
+        operands = [item for item in operand.iter_expressions() if item.find(exp.Column)]
+        if len(operands) != 1:
+            return None
+        operand, value = operands[0], _resolve_value(operands[0], has_outer_joins)
+        if _list_branches(value) or get_function_name(value) in ("min", "max"):
+            flag = value
+    evaluate = functools.partial(_evaluate_test, test, operand, is_negated)
     if (name := get_function_name(flag)) in ("min", "max"):
         flag = _resolve_value(flag.expressions[0], has_outer_joins)
         results = [result for _, result in _list_branches(flag) if result.is_number]
@@ -90,30 +95,21 @@ def _evaluate_test(
     test: exp.Expr, operand: exp.Expr, is_negated: bool, result: exp.Expr
 ) -> bool | None:
     """Return whether a row passes test if operand is result, or None if that depends on the row."""
-    if isinstance(test, exp.Is) and isinstance(test.expression, exp.Null):
+    if isinstance(test, exp.Is) and isinstance(test.expression, exp.Null) and operand is test.this:
         return _is_null(result) != is_negated
-    is_distinct_test = isinstance(test, exp.NullSafeEQ | exp.NullSafeNEQ)
-    is_negated ^= isinstance(test, exp.NullSafeNEQ)
-    if is_distinct_test:
-        [other] = (item for item in test.iter_expressions() if item is not operand)
-        if _is_null(other) or _is_null(result):
-            return (_is_null(other) and _is_null(result)) != is_negated
     if result.find(exp.Column):
         return None
-    if _is_null(result):
-        return False
-    if isinstance(test, exp.In):
-        items = [result, *test.expressions]
-        if operand is not test.this or len(items) < 2:
-            return None
-        if not (all(item.is_number for item in items) or all(item.is_string for item in items)):
-            return None
-        return (result.to_py() in (item.to_py() for item in items[1:])) != is_negated
-    if is_distinct_test:
-        instance: exp.Expr = result.eq(other)
-    else:
-        instance = test.copy()
-        instance.set("negate", None)
-        instance.set(operand.arg_key or "this", result.copy())
-    value = simplify(instance)
-    return value.this != is_negated if isinstance(value, exp.Boolean) else None
+    instance = test.copy()
+    instance.set("negate", None)
+    pairs = zip(test.walk(), instance.walk(), strict=True)
+    next(copy for node, copy in pairs if node is operand).replace(exp.paren(result))
+    return _evaluate_condition(f"{'NOT ' * is_negated}({instance.sql('duckdb')})")
+
+
+@functools.lru_cache(maxsize=1_024)
+def _evaluate_condition(sql: str) -> bool | None:
+    """Return whether a condition without columns is TRUE, or None if it has a parameter."""
+    try:
+        return bool(execute_query(f"SELECT {sql}")[0][0])
+    except InvalidRequestError:
+        return None

@@ -90,15 +90,16 @@ def _check_keys(result: NoisedTable, time: str, names: set[str]) -> None:
 def _check_patient_rows(request: RequestDocument, name: str, total_names: set[str]) -> None:
     """Refuse SQL in which patients reach no cell because of their value of the key `name`."""
     trace = TimeTrace(parse_sql(request.draft.statistic.sql), name, request.redundant_tests or ())
-    if item := next(trace.list_time_filters(total_names), None):
-        test = format_test(*item)
+    item = next(trace.list_time_filters(total_names), None)
+    if item or name in (request.limited_keys or ()):
+        test = f"`{format_test(*item)}`" if item else "a join, subquery or condition on other rows"
         raise InvalidRequestError(
-            f"`{test}` in sql drops any patient with a later time, which biases survival. Put "
+            f"{test} in sql drops any patient with a later time, which biases survival. Put "
             "longer follow-up into the last time with least(), and count no event after it"
         )
     keys = (key for table in request.release.tables for key in table.keys if key.name == name)
     is_declared = name.lower() in map(str.lower, request.draft.statistic.keys)
-    if is_declared and any(None not in key.values for key in keys) and trace.list_null_terms():
+    if is_declared and any(None not in key.values for key in keys) and trace.null_terms:
         raise InvalidRequestError(
             f"sql can give a NULL time, which keys.{name} drops although its patients were at "
             f"risk. {_NULL_ADVICE}"

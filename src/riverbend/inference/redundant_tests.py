@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from sqlglot import exp
 
 from riverbend.inference.case_coverage import is_exhaustive
+from riverbend.inference.limited_keys import list_time_keys
 from riverbend.inference.time_filters import TimeTrace, format_test
 from riverbend.model.expressions import Expression, Operation, get_column_names
 from riverbend.model.relations import Relation
@@ -35,11 +36,10 @@ def list_redundant_tests(
     root, suspects = parse_sql(statistic.sql), list[tuple[exp.Expr, bool]]()
     for table in () if statistic.model else release.aggregate_tables:
         counts = [item.name for item in table.measures if item.function in ("count", "sum")]
-        for key in table.keys if len(counts) > 1 else ():
-            if key.type.kind not in ("text", "boolean"):
-                trace = TimeTrace(root, key.name)
-                suspects += trace.list_time_filters(counts)
-                suspects += ((node, False) for node in trace.list_null_terms())
+        for name in list_time_keys(table) if len(counts) > 1 else ():
+            trace = TimeTrace(root, name)
+            suspects += trace.list_time_filters(counts)
+            suspects += ((node, False) for node in trace.null_terms)
     if not suspects:
         return ()
     for index, node in enumerate(root.walk()):

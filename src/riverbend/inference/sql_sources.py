@@ -76,6 +76,9 @@ def _search_query(
         return items
     # The star stands for the column, so that the filters of its SELECT are examined.
     star = next(item for item in query.expressions if item.is_star)
+    replaced = (star.this if isinstance(star, exp.Column) else star).args.get("replace") or ()
+    if items := [item.this for item in replaced if item.alias.lower() == name]:
+        return items
     definitions = _search_sources(query, name, "", has_outer_joins)
     return [star, *definitions] if definitions else []
 

@@ -24,7 +24,7 @@ from riverbend.query.syntax.parsing import get_function_name, unwrap_parentheses
 
 
 def list_selecting_tests(roots: Iterable[exp.Expr]) -> Iterator[tuple[exp.Expr, bool]]:
-    """Yield each test that decides which rows the SELECTs roots have, and whether it is negated."""
+    """Yield each condition that decides which rows the SELECTs roots have, and its negation."""
     stack, visited = [(root, False) for root in roots], set()
     while stack:
         select, is_negated = stack.pop()
@@ -37,12 +37,12 @@ def list_selecting_tests(roots: Iterable[exp.Expr]) -> Iterator[tuple[exp.Expr, 
             if is_excluded is not None:
                 stack += list_selects(source, is_negated != is_excluded)
                 if isinstance(join, exp.Join) and join.side and join.args.get("on"):
-                    yield from split_test(join.args["on"], is_negated != is_excluded)
+                    yield join.args["on"], is_negated != is_excluded
         for condition, is_anti_join in list_row_tests(select):
+            yield condition, is_negated != is_anti_join
             for test, is_test_negated in split_test(condition, is_negated != is_anti_join):
                 query = test.this if isinstance(test, exp.Exists) else test.args.get("query")
                 stack += list_selects(query, is_test_negated)
-                yield test, is_test_negated
 
 
 def _excludes_matches(select: exp.Expr, join: exp.Join) -> bool | None:

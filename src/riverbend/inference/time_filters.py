@@ -5,6 +5,7 @@ follows a key through the syntax tree, to the values that it rounds, shifts or c
 """
 
 import collections
+import functools
 from collections.abc import Collection, Hashable, Iterable, Iterator
 
 from sqlglot import exp
@@ -60,6 +61,8 @@ class TimeTrace:
 
     def __init__(self, root: exp.Expr, name: str, redundant_tests: Collection[str] = ()) -> None:
         self._redundant_tests = redundant_tests
+        # By a term's id, the term and its identity, which takes as long as printing it.
+        self._identities: dict[int, tuple[exp.Expr, Hashable]] = {}
         self._keys = [
             item.unalias()
             for select in root.find_all(exp.Select)
@@ -70,7 +73,9 @@ class TimeTrace:
     @property
     def is_duration(self) -> bool:
         """Whether the key derives from the difference of two values."""
-        return any(_list_ends(self._list_terms(key)) for key in self._keys)
+        terms = [term for key in self._keys for term in self._list_terms(key)]
+        picked = (t.expressions[0] for t in terms if get_function_name(t) in _PICKING_AGGREGATES)
+        return bool(_list_ends([*terms, *(t for item in picked for t in self._list_terms(item))]))
 
     def list_time_filters(self, total_names: Collection[str]) -> Iterator[tuple[exp.Expr, bool]]:
         """Yield each test that can drop a patient, although it keeps one with an earlier time.
@@ -80,14 +85,12 @@ class TimeTrace:
         """
         terms = [term for key in self._keys for term in self._list_terms(key)]
         # A filter below the aggregate that picks the time limits that time too.
-        # One on the dates of a patient's last row only censors her.
-        censoring_names = {"max"} if any(map(_has_fixed_origin, terms)) else set()
-        terms += [
-            item
-            for term in terms
-            if get_function_name(term) in set(_PICKING_AGGREGATES) - censoring_names
-            for item in self._list_terms(term.expressions[0])
-        ]
+        has_fixed_origin = any(map(_has_fixed_origin, terms))
+        for term in [item for item in terms if get_function_name(item) in _PICKING_AGGREGATES]:
+            inner_terms = self._list_terms(term.expressions[0])
+            # One on the dates of a patient's last row only censors her.
+            has_origin = has_fixed_origin or any(map(self._has_common_origin, inner_terms))
+            terms += [] if has_origin and get_function_name(term) == "max" else inner_terms
         selects = {id(term.parent_select): term.parent_select for term in terms}.values()
         tests = [test for select in selects if select for test in list_row_tests(select)]
         for key in self._keys:
@@ -99,6 +102,20 @@ class TimeTrace:
             if self._drops_later_times(node, is_negated, terms):
                 yield node, is_negated
         yield from _CopyTrace(self._keys, self._redundant_tests).list_copy_filters()
+
+    def _has_common_origin(self, term: exp.Expr) -> bool:
+        """Return whether term is the time since a date that its own stored row does not have."""
+        if (ends := _split_difference(term)) is None:
+            return _has_fixed_origin(term)
+        start_rows, end_rows = (
+            {
+                (id(item.parent_select), item.table.lower())
+                for item in self._list_terms(end)
+                if isinstance(item, exp.Column) and not resolve_column(item, True)
+            }
+            for end in ends
+        )
+        return start_rows.isdisjoint(end_rows)
 
     def _split_tests(
         self, tests: Iterable[tuple[exp.Expr, bool]]
@@ -118,12 +135,14 @@ class TimeTrace:
 
     def _drops_null_times(self, test: exp.Expr) -> bool:
         """Even a lower limit drops the times that the SQL has made NULL."""
-        null_terms = self.list_null_terms()
+        null_terms = self.null_terms
         test_terms = self._list_null_terms(list_own_nodes(test)) if null_terms else ()
         return any(_identify_term(a) == _identify_term(b) for a in null_terms for b in test_terms)
 
     def _identify_term(self, term: exp.Expr) -> Hashable:
-        return _identify_term(term)
+        if id(term) not in self._identities:
+            self._identities[id(term)] = term, _identify_term(term)
+        return self._identities[id(term)][1]
 
     def _drops_later_times(self, test: exp.Expr, is_negated: bool, terms: list[exp.Expr]) -> bool:
         """Allow only a lower limit, a test for NULL, or a comparison with another of her values."""
@@ -151,10 +170,13 @@ class TimeTrace:
         is_lookup = isinstance(join, exp.Join) and is_constant_table(join.this)
         pairs = _list_ordered_pairs(test, is_negated, is_lookup)
         pairs += [moved for pair in pairs for moved in self._move_subtrahends(*pair)]
+        # Each branch of a CASE can spell the same difference.
+        differences = {self._identify_term(item): item for item in terms if _split_difference(item)}
+        all_ends = _list_ends(differences.values())
         return any(
             # A comparison with another value of the patient, such as her last day, selects a row.
             ((is_lookup or has_constant_values(limit)) and self._reads_terms(value, terms))
-            or any(self._limits_difference(value, limit, *ends) for ends in _list_ends(terms))
+            or any(self._limits_difference(value, limit, *ends) for ends in all_ends)
             for value, limit in pairs
         )
 
@@ -178,8 +200,9 @@ class TimeTrace:
         end_terms = (t for t in self._list_terms(end) if not self._reads_terms(t, start_terms))
         return self._reads_terms(value, end_terms) and self._reads_terms(limit, start_terms)
 
-    def list_null_terms(self) -> list[exp.Expr]:
-        """Return each CASE, IF or NULLIF that makes the key NULL for some patients."""
+    @functools.cached_property
+    def null_terms(self) -> list[exp.Expr]:
+        """Each CASE, IF or NULLIF that makes the key NULL for some patients."""
         return self._list_null_terms(self._keys)
 
     def _list_null_terms(self, roots: Iterable[exp.Expr]) -> list[exp.Expr]:
@@ -261,7 +284,7 @@ class _CopyTrace(TimeTrace):
 
 def format_test(test: exp.Expr, is_negated: bool) -> str:
     """Return the SQL of a test or CASE, as messages and RequestDocument.redundant_tests have it."""
-    return ("NOT " * is_negated) + test.sql("duckdb")
+    return "NOT " * (is_negated != bool(test.args.get("negate"))) + test.sql("duckdb")
 
 
 def _identify_term(term: exp.Expr) -> tuple[int, str]:

@@ -1,0 +1,37 @@
+# A survival curve missed a limit that SQL sets through other rows
+
+An independent model tester found three forms: `NOT EXISTS` of a later visit, `HAVING max(x)` beside `arg_min(x, ...)`, and an inner join with the events of a window. Each drops the patients with a
+later time, and the estimate had no notice.
+
+**Cause.** [The check of the syntax](time-filter-check-depends-on-spelling.md) looks for a test of the time. These test another value, which bounds the time only because an aggregate or a subquery covers its row.
+
+**Fix.** The author's client evaluates the bound plan for one abstract patient, whose start and end rows are as far apart as the schema allows. If a condition certainly fails for her, and need not fail
+for another distance, the request records the key in `limited_keys`, and the estimators refuse it. The rule names no form of SQL. `inference/patient_terms.py` turns joins, subqueries, windows and copies of
+a CTE into aggregates over rows, and `inference/limited_keys.py` knows two facts: an aggregate bounds each row that it covers, and no row of a kind precedes the earliest.
+
+The same work removed false refusals from the check of the syntax. DuckDB now evaluates the test of a flag, which replaced separate rules for `IN`, `IS DISTINCT FROM` and comparisons, and covers `LIKE`. A filter below
+`max(date - start)` only censors, unless both dates are in one stored row. `SELECT * REPLACE` is resolved. A `NOT LIKE` was negated twice.
+
+The table was written before the fix, and extended by three valid forms after it. It crosses 11 ways to compute a time with 23 limits and 25 valid criteria, and has some single forms (`tests/inference/life_tables.py`).
+
+| Life tables | Before | After |
+|---|--:|--:|
+| Invalid and accepted | 217 of 262 | 0 of 263 |
+| Valid and refused | 47 of 285 | 0 of 289 |
+
+Two more were not valid SQL in the first run. The analysis also ran on every numeric column of 2,354 shipped and generated statistics, without an error, in at most 0.07 s each.
+
+| Rejected by argument | Reason |
+|---|---|
+| Running the SQL on synthetic patients whose follow-up is stretched | They must pass any cohort's criteria, or nothing is found. Moving a last visit out of a study period also drops a patient with `last > first`, which is valid. |
+| Refusing a condition that may fail, as in `died OR NOT EXISTS (...)` | It would refuse "an event or complete follow-up" wherever two tables give them. |
+| Replacing the check of the syntax | A request of an earlier release has no record, and a result has no schema to bind with. |
+
+**Wrong guess.** At first every date that a key rises with counted as an end. `greatest(last, admitted)` and `admitted + stay` would then have been refused for a cohort that was admitted within a year, which limits no time.
+
+**Cost.** A submission with two counts by a number binds its SQL once more. The median check of the table's requests rose from 0.03 to 0.07 s.
+
+**Limits.** A request of a release before 0.5 has no record, so its limit stays unnoticed until it is resubmitted. A condition that drops only some of the later patients, such as no later
+cancer diagnosis, is a choice of cohort, as [before](life-table-filter-on-a-copy.md). So is a limit on the rows of another table than the time's.
+
+**Tests.** `tests/inference/test_limited_keys.py`, whose expected failure is the earlier request.

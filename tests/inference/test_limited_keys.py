@@ -1,0 +1,107 @@
+"""A life table is refused if its SQL drops later times, through whichever rows or aggregates."""
+
+import itertools
+import types
+
+import msgspec
+import pytest
+
+from riverbend import InvalidRequestError, inference
+from riverbend.aggregator.totals import add_partials
+from riverbend.client.estimates import check_draft
+from riverbend.client.estimator_checks import LocalResult
+from riverbend.client.researcher import ResearcherClient
+from riverbend.inference.limited_keys import list_limited_keys
+from riverbend.model.request_file import load_request_draft
+from riverbend.model.schema import load_schema
+from riverbend.query.compiler import compile_statistic
+from tests.data.samples import SCHEMA
+from tests.inference import life_tables
+from tests.inference.life_tables import FOLLOW_UPS, LIMITS, build_request_source
+
+OMOP_FOLLOW_UP = """entry AS (SELECT person_id, min(condition_start_date) AS start
+        FROM condition_occurrence WHERE condition_concept_id = 316139 GROUP BY 1),
+    p AS (SELECT person_id AS id, start, death_date IS NOT NULL AS died, year_of_birth,
+        coalesce(death_date, last) - start AS days FROM entry JOIN person USING (person_id)
+    JOIN (SELECT person_id, max(visit_start_date) AS last FROM visit_occurrence GROUP BY 1)
+        USING (person_id)
+    LEFT JOIN (SELECT person_id, min(death_date) AS death_date FROM death GROUP BY 1)
+        USING (person_id))"""
+
+
+def pair_with_follow_ups(clauses):
+    return list(zip(itertools.cycle(FOLLOW_UPS.values()), clauses))
+
+
+def create_result(ctes, clause, schema=SCHEMA):
+    draft = load_request_draft(build_request_source(ctes, clause))
+    release = compile_statistic(draft.statistic, schema).release
+    totals = add_partials(release, [[0] * release.value_count], draft.epsilon)
+    return LocalResult(draft, [schema], totals, dict.fromkeys(draft.statistic.parameters, 30))
+
+
+@pytest.mark.parametrize(
+    ("ctes", "clause"), [*pair_with_follow_ups(LIMITS), *life_tables.OTHER_LIMITS]
+)
+def test_a_limit_on_the_time_is_refused(ctes, clause):
+    result = create_result(ctes, clause)
+    with pytest.raises(InvalidRequestError, match="drops any patient with a later time"):
+        inference.estimate_survival(result, "t", "d", "n")
+
+
+@pytest.mark.parametrize(
+    ("ctes", "clause"),
+    [
+        *((ctes, "WHERE days > 0") for ctes in FOLLOW_UPS.values()),
+        *pair_with_follow_ups(life_tables.CRITERIA),
+        *life_tables.OTHER_CRITERIA,
+    ],
+)
+def test_another_criterion_is_accepted(ctes, clause):
+    assert len(inference.estimate_survival(create_result(ctes, clause), "t", "d", "n").rows) == 6
+
+
+@pytest.mark.parametrize(
+    ("test", "is_limited"),
+    [
+        ("FROM visit_occurrence WHERE person_id = id AND visit_start_date > start + 900", True),
+        ("FROM death d WHERE person_id = id AND d.death_date > start + 900", True),
+        ("FROM death d WHERE person_id = id AND d.death_date < start + 30", False),
+        ("FROM drug_exposure WHERE person_id = id AND drug_exposure_start_date > start", False),
+    ],
+)
+def test_only_the_tables_of_the_time_limit_it(test, is_limited):
+    clause = f"WHERE NOT EXISTS ({test}) AND year(start) - year_of_birth BETWEEN 18 AND 80"
+    result = create_result(OMOP_FOLLOW_UP, clause, load_schema("omop"))
+    assert result.request.limited_keys == (("t",) if is_limited else msgspec.UNSET)
+
+
+def test_a_submitted_request_records_its_limited_keys():
+    draft = load_request_draft(build_request_source(FOLLOW_UPS["entry"], LIMITS[0]))
+    author = types.SimpleNamespace(name="rika")
+    request = ResearcherClient._build_request(author, draft, {"a/visits": SCHEMA})
+    assert request.limited_keys == ("t",)
+
+
+def test_the_check_of_a_request_states_a_limit_through_other_rows():
+    draft = load_request_draft(build_request_source(FOLLOW_UPS["index visit"], LIMITS[0]))
+    [warning] = check_draft(draft, SCHEMA).warnings
+    assert "would be refused: a join, subquery or condition on other rows" in warning
+
+
+def test_a_chain_of_ctes_is_evaluated_once():
+    ctes = FOLLOW_UPS["last visit"].replace("p AS", "p0 AS")
+    for index in range(24):
+        days = "CASE WHEN died THEN days ELSE days + 1 END"
+        ctes += f", p{index + 1} AS (SELECT id, start, died, {days} AS days FROM p{index})"
+    draft = load_request_draft(build_request_source(f"{ctes}, p AS (FROM p24)", LIMITS[0]))
+    release = compile_statistic(draft.statistic, SCHEMA).release
+    assert list_limited_keys(draft.statistic, release, [SCHEMA]) == ("t",)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it records no limited keys")
+def test_an_earlier_request_with_a_limit_through_other_rows_is_refused():
+    result = create_result(FOLLOW_UPS["last visit"], LIMITS[0])
+    result.request = msgspec.structs.replace(result.request, limited_keys=msgspec.UNSET)
+    with pytest.raises(InvalidRequestError):
+        inference.estimate_survival(result, "t", "d", "n")
