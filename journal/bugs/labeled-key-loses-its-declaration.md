@@ -20,6 +20,9 @@ rows is complete, so `year + 1 AS year` passes. So does an entry of single ages.
 **Bands under another name.** A further model tester got 2,053 and 519 of 18,343 visits: the band came from an inner `SELECT` under another alias, or from a constant table. The check took
 every column for a copy of the key, and a `SELECT` with `GROUP BY` had only the check of its syntax. The column is now resolved to its definition, in both kinds of `SELECT`. A constant
 table's column that lists most of the entry's values is a band, unless the SQL equates it with the key. A first version refused a list of years that is joined to a union or summed cumulatively; consecutive values are no bands, unless another constant column has their ends.
-`upper(code) AS code` stays refused, since it can merge values of an open text.
+
+**Two false refusals.** A model tester was refused a cumulative sum over listed months, and `upper(code) AS code`. Only whole numbers had counted as consecutive. Now values are consecutive if the key can
+have no other between them, which covers dates, `'2024-01'` and 202401. `upper`, `lower` and `trim` of a stored key are accepted if import stores each listed text in no other case. For free text they stay
+refused, since the row `UNKNOWN` would lack the patients with `unknown`. See `test_consecutive_months_of_a_constant_table_are_no_bands` and `test_an_entry_lists_the_codes_whose_case_import_has_set`.
 
 **Tests.** `test_an_entry_applies_to_a_key_that_its_output_column_labels` and `test_an_entry_that_names_two_values_is_refused` in `tests/query/test_sql_ambiguities.py`.

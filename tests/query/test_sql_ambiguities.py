@@ -202,6 +202,53 @@ def test_consecutive_values_of_a_constant_table_are_no_bands():
     assert table.keys[0].values == (0, 1, 2)
 
 
+@pytest.mark.parametrize(
+    ("key", "literal", "values", "sparse_values"),
+    [
+        (
+            "date_trunc('month', admit_date)",
+            "DATE '{}'",
+            ["2023-12-01", "2024-01-01"],
+            ["2023-12-01", "2024-02-01"],
+        ),
+        ("strftime(admit_date, '%Y-%m')", "'{}'", ["2023-12", "2024-01"], ["2023-12", "2024-02"]),
+        ("year(admit_date) * 100 + month(admit_date)", "{}", [202312, 202401], [202312, 202402]),
+        ("length_of_stay // 30 * 30", "{}", [0, 30], [0, 60]),
+    ],
+)
+def test_consecutive_months_of_a_constant_table_are_no_bands(key, literal, values, sparse_values):
+    def compile_months(months):
+        rows = ", ".join(f"({literal.format(month)})" for month in months)
+        sql = f"""SELECT m.month, sum(n) FROM (VALUES {rows}) m(month) JOIN (SELECT {key} AS month,
+            count(*) AS n FROM visits GROUP BY 1) c ON c.month <= m.month GROUP BY 1"""
+        return compile_sql(sql, keys={"month": months})
+
+    assert compile_months(values).release.tables[0].cell_count == 2
+    with pytest.raises(InvalidRequestError, match="both an output column and an input column"):
+        compile_months(sparse_values)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT upper(code) AS code, n FROM ({})",
+        "SELECT * REPLACE (upper(trim(code)) AS code) FROM ({})",
+        "SELECT upper(code) AS code, sum(n) FROM ({}) GROUP BY 1",
+    ],
+)
+def test_an_entry_lists_the_codes_whose_case_import_has_set(sql):
+    def compile_codes(column, codes):
+        cells = f"SELECT {column} AS code, count(*) AS n FROM visits GROUP BY 1"
+        return compile_sql(sql.format(cells), keys={"code": codes}).release.tables[0].keys[0].values
+
+    assert compile_codes("diagnosis_code", ["E11.9", "I10"]) == ("E11.9", "I10")
+    assert compile_codes("procedure_code", ["99213"]) == ("99213",)
+    for column in ("diagnosis_code", "procedure_code"):
+        # Either column can also store 'unknown', which the entry would omit from that row.
+        with pytest.raises(InvalidRequestError, match="both an output column and an input column"):
+            compile_codes(column, ["UNKNOWN"])
+
+
 def test_an_entry_does_not_list_the_categories_of_a_subquerys_codes():
     cells = "SELECT diagnosis_code AS code, count(*) AS n FROM visits GROUP BY 1"
     sql = f"SELECT code, sum(n) FROM (SELECT left(code, 3) AS code, n FROM ({cells})) GROUP BY 1"

@@ -4,11 +4,14 @@ The entry would replace the key's own values, and each band would have only some
 shift such as `year + 1 AS year` merges no values, so each of its rows is complete.
 """
 
-from collections.abc import Callable, Collection
+import re
+from collections.abc import Callable, Collection, Sequence
+from typing import Any
 
 from riverbend.model.expressions import (
     COMPARISON_OPERATORS,
     TEXT,
+    Call,
     Column,
     Constant,
     Expression,
@@ -18,6 +21,7 @@ from riverbend.model.expressions import (
     list_distinct_nodes,
 )
 from riverbend.model.relations import Relation, Values, list_scans, walk_relation
+from riverbend.model.schema import Column as SchemaColumn
 from riverbend.query.analysis.domains import Domain, make_listed_domain
 from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.analysis.key_neighbors import (
@@ -31,6 +35,7 @@ from riverbend.query.rewriting import list_expressions
 
 # If a key's numbers or dates cannot be listed, this many from the least declared one on are tried.
 _PROBED_VALUE_COUNT = 5_000
+_SPELLING_FUNCTIONS = "upper", "lower", "trim", "ltrim", "rtrim"
 
 
 def find_banded_key(
@@ -88,8 +93,7 @@ def _is_looked_up_band(key: DeclaredKey, value: Expression, relation: Relation) 
         if isinstance(test, Operation) and test.operator in COMPARISON_OPERATORS
         for item in list_distinct_nodes(test)
     }
-    numbers = sorted(item for item in declared if isinstance(item, int))
-    if numbers and numbers[-1] - numbers[0] < len(numbers) and compared_columns <= {value}:
+    if compared_columns <= {value} and _has_consecutive_values(key):
         return False
     for test in expressions:
         if isinstance(test, Operation) and test.operator == "equal":
@@ -98,6 +102,62 @@ def _is_looked_up_band(key: DeclaredKey, value: Expression, relation: Relation) 
             if value in sides and any(_is_copy_or_label(item, declared) for item in others):
                 return False
     return True
+
+
+def _has_consecutive_values(key: DeclaredKey) -> bool:
+    """Return whether the entry lists every value that the key can have between its ends."""
+    declared: list[Any] = sorted(set[Any](key.values))
+    values: Sequence[Any] | None = key.domain.list_values(key.expression.type)
+    if values is None and key.expression.type != TEXT:
+        values = list_nearby_values(key.expression, key.relation, declared)
+    if values is None:
+        return isinstance(declared[0], int) and declared[-1] - declared[0] < len(declared)
+    return set(declared).issuperset(v for v in values if declared[0] <= v <= declared[-1])
+
+
+def is_stored_spelling(
+    compilation: Compilation, name: str, value: Expression, relation: Relation
+) -> bool:
+    """Return whether value only trims a stored key's texts or sets their case, as import has done.
+
+    Such a column merges no other stored text into those of the entry `name`.
+    """
+    keys = compilation.declarations.keys.list_entry_keys(name, compilation.declared_keys)
+    definitions, sets_case = collect_definitions(relation) if keys else {}, False
+    value = source = resolve_column(value, definitions)
+    while isinstance(source, Call) and source.function in _SPELLING_FUNCTIONS:
+        if source.arguments[1:] not in ((), (Constant(" ", TEXT),)):
+            return False
+        sets_case |= len(source.arguments) == 1
+        source = resolve_column(source.arguments[0], definitions)
+    scanned = _find_source(source, relation) if source != value else None
+    if scanned is None or all(key.name != scanned[1] for key in keys):
+        return False
+    for key in keys:
+        stored = resolve_column(key.expression, collect_definitions(key.relation))
+        if (found := _find_source(stored, key.relation)) is None:
+            return False
+        column = compilation.schema.list_tables()[found[0]].get_column(found[1])
+        if sets_case and not all(_has_one_case(column, str(text)) for text in key.values):
+            return False
+    return True
+
+
+def _find_source(value: Expression, relation: Relation) -> tuple[int, str] | None:
+    """Return the table index and the name under which a scan of relation reads value."""
+    scans = (scan for scan in list_scans(relation) if value in scan.columns)
+    return next(((s.table_index, s.sources[s.columns.index(value)]) for s in scans), None)
+
+
+def _has_one_case(column: SchemaColumn, text: str) -> bool:
+    """Return whether import stores no other text that differs from text only in letter case."""
+    if column.values:
+        return all(item == text or item.lower() != text.lower() for item in column.values)
+    if text.lower() == text.upper():
+        return True
+    cases = {text, text.lower(), text.upper()}
+    matches = [item for item in cases if re.fullmatch(column.pattern, item)]
+    return matches == [text] and not column.import_rules.verbatim
 
 
 def _is_copy_or_label(value: Expression, declared: Collection[Value]) -> bool:

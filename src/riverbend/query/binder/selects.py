@@ -8,7 +8,7 @@ from sqlglot import exp
 from riverbend.model.expressions import Expression, get_column_names
 from riverbend.model.relations import Definition, Group, SortKey
 from riverbend.query import builders as build
-from riverbend.query.analysis.key_bands import find_banded_key
+from riverbend.query.analysis.key_bands import find_banded_key, is_stored_spelling
 from riverbend.query.binder.aggregate_calls import find_aggregates, make_sort_key
 from riverbend.query.binder.aggregates import add_row_number
 from riverbend.query.binder.grouping import SelectItem, apply_grouping, find_item, replace_rows
@@ -31,9 +31,7 @@ def bind_select(select: exp.Expr, environment: Environment) -> BoundQuery:
     block.allows_windows = True
     fields = bind_fields(block, items)
     if block.level == "cells":
-        if select.args.get("group"):
-            _check_key_outputs(block, items, fields)
-        _check_key_bands(block, fields)
+        _check_key_outputs(block, items, fields, bool(select.args.get("group")))
     qualify = select.args.get("qualify")
     is_qualified = block.bind_final(qualify.this) if qualify else build.TRUE
     block.order_by = bind_order_by(block, select, items, fields) or block.order_by
@@ -50,19 +48,17 @@ def bind_select(select: exp.Expr, environment: Environment) -> BoundQuery:
 
 
 def _check_key_outputs(
-    block: QueryBlock, items: Sequence[SelectItem], fields: Sequence[Field]
+    block: QueryBlock, items: Sequence[SelectItem], fields: Sequence[Field], is_grouped: bool
 ) -> None:
     section, keys = block.compilation.declarations.keys, block.compilation.declared_keys
     for item, field in zip(items, fields, strict=True):
-        if not any(find_aggregates(item.node)):
+        arguments = block.compilation, field.name, field.expression, block.relation
+        if is_stored_spelling(*arguments):
+            continue
+        if is_grouped and not any(find_aggregates(item.node)):
             section.check_output(item.name, item.node, field.expression.type, keys)
-
-
-def _check_key_bands(block: QueryBlock, fields: Sequence[Field]) -> None:
-    compilation = block.compilation
-    for field in fields:
-        if find_banded_key(compilation, field.name, field.expression, block.relation):
-            raise compilation.declarations.keys.build_ambiguity_error(field.name)
+        if find_banded_key(*arguments):
+            raise section.build_ambiguity_error(field.name)
 
 
 def finish_query(block: QueryBlock, fields: Sequence[Field]) -> BoundQuery:
