@@ -23,6 +23,22 @@ def test_a_retry_charges_only_the_excluded_hospital(cli, cluster):
     assert "Reuse has saved 0.15 in 2 runs" in cli.run("dataset", "budget", *second).stderr
 
 
+def test_a_retry_at_another_epsilon_is_refused(cli, cluster):
+    request = approve_study(cluster, submit_study(cluster))
+    first = "--profile", cluster.get_profile_path("hospital-01-owner-1")
+    command = ("run", "submit", request.id, "--profile", cluster.get_profile_path("rika"))
+    cli.run("dataset", "policy", "--request-cap", "0", *first)
+    with cluster.connect("rika") as rika:
+        assert rika.execute_run(request.id, epsilon="0.02").state == "incomplete"
+        cli.run("dataset", "policy", "--request-cap", "default", *first)
+        outcome = cli.run(*command, "--retry-excluded", expected_exit_code=3)
+        assert "that run's epsilon, 0.02" in outcome.stderr
+        assert rika.get_request(request.id).run_count == 1
+    charges = cli.read_json(*command, "--retry-excluded", "--epsilon=0.02")["charges"]
+    assert charges == {"hospital-01": "0.02", "hospital-02": "0", "hospital-03": "0"}
+    assert set(cli.read_json(*command, "--retry-excluded")["charges"].values()) == {"0.1"}
+
+
 def test_other_options_take_precedence_over_the_preset(cli, cluster):
     command = ("dataset", "policy", "--profile", cluster.get_profile_path("hospital-03-owner-1"))
     policy = cli.read_json(*command, "--preset", "consortium", "--accountant", "basic")

@@ -179,6 +179,19 @@ def test_relative_margin_reuses_values_and_keeps_its_outcome(cluster, owner, rik
     assert get_charge(owner, request) == charge
 
 
+def test_retry_at_another_epsilon_is_refused(cluster, owner, rika_page, check_page):
+    request = approve_study(cluster, submit_study(cluster, **COUNT))
+    with cluster.connect("hospital-02-owner-1") as other_owner:
+        other_owner.revoke_request(request.id, "The study has ended.")
+    run_study(cluster, request, epsilon="0.02")
+    charge = get_charge(owner, request)
+    rika_page.goto(f"requests/{request.id}")
+    rika_page.get_by_label("Reuse released values").check()
+    click_button(rika_page, "Start run")
+    check_page(rika_page, "retry-refused", "No run was started", "that run's epsilon, 0.02")
+    assert get_charge(owner, request) == charge
+
+
 def test_run_form_keeps_the_boxes_that_lower_its_cost(cluster, rika_page, check_page):
     request = approve_study(cluster, submit_study(cluster, epsilon="0.01", **COUNT))
     run_study(cluster, request, datasets=[DATASET])

@@ -141,6 +141,8 @@ def submit_run(
             request_id = client.resolve_id("request", request_id)
             if reuse is not False and relative_margin is None:
                 run = client.find_earlier_run(request_id, parameters, names, epsilon, margin=margin)
+            if retry_excluded and not run:
+                _check_retry(client, request_id, parameters, names, idempotency_key)
             if retry_excluded and run and run.state == "incomplete":
                 run = None
             if run and idempotency_key:
@@ -177,6 +179,23 @@ def submit_run(
             with show_progress("Resuming the run"):
                 run = client.resume_run(run.id)
         _print_started_run(client, run, wait, output_format)
+
+
+def _check_retry(
+    client: "Client",
+    request_id: str,
+    parameters: dict[str, str],
+    datasets: Sequence[str] | None,
+    idempotency_key: str | None,
+) -> None:
+    from riverbend.client.retries import refuse_unequal_retry
+
+    if idempotency_key and client.is_key_used(request_id, idempotency_key):
+        return
+    runs = client.list_runs(request_id=request_id, allow_omissions=True)
+    draft = client.get_request(request_id).document.draft
+    remedy = "pass --reuse in place of --retry-excluded to pay for a new run"
+    refuse_unequal_retry(runs, draft, parameters, datasets, remedy)
 
 
 def _print_started_run(

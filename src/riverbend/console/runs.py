@@ -12,6 +12,7 @@ from aiohttp import web
 from riverbend.audit.export import format_result
 from riverbend.client.models import Run
 from riverbend.client.result import Result, format_range, list_charge_notices
+from riverbend.client.retries import refuse_unequal_retry
 from riverbend.console.pages import (
     PAGE_SIZE,
     Notice,
@@ -111,6 +112,11 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
     run = None
     if "repeat" not in form and not is_relative and not statistic.model:
         run = await page.client.find_earlier_run(*question, epsilon, margin=margin)
+    is_retry = "reuse" in form and "repeat" not in form and not run and not statistic.model
+    if is_retry and not await page.client.is_key_used(request_id, key):
+        runs = await page.client.list_runs(request_id=request_id, allow_omissions=True)
+        remedy = "tick “Run again” too, to pay for a new run"
+        refuse_unequal_retry(runs, draft, parameters, question[2], remedy)
     if "reuse" in form and run and run.state == "incomplete":
         run = None
     if run and not await page.client.is_key_used(request_id, key):
