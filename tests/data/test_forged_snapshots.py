@@ -57,7 +57,7 @@ def test_snapshot_with_recomputed_hashes_and_no_change_is_accepted(tmp_path):
 @pytest.mark.parametrize(
     ("changes", "message"),
     [
-        ({"array_name": "visit_id#differences", "values": [1]}, "visit_id .* order or uniqueness"),
+        ({"array_name": "visit_id", "values": [1]}, "visit_id .* order or uniqueness"),
         ({"flag": "is_increasing"}, "visit_id .* order or uniqueness"),
         ({"array_name": "day", "values": [150_000]}, "day .* order or uniqueness"),
         ({"array_name": "starts", "values": [1, *bytes(6), 128]}, "bits past its end"),

@@ -1,5 +1,6 @@
 """The engine equals DuckDB bit for bit. --engine-seeds N runs a longer campaign."""
 
+import contextlib
 import gc
 import subprocess
 import sys
@@ -18,6 +19,7 @@ from riverbend.model.schema import load_schema
 from riverbend.query.compiler import compile_statistic
 from riverbend.system.errors import InvalidRequestError
 from tests.engine.cases import REQUEST_PATHS, ROOT, load_case, write_synthetic_rows
+from tests.engine.earlier_forms import write_earlier_forms
 from tests.query.generator import QueryGenerator, generate_case, generate_rows, write_rows
 from tests.query.harness import compile_sql, make_statistic
 from tests.query.test_sql_refusals import list_valid_queries
@@ -33,9 +35,10 @@ def pytest_generate_tests(metafunc):
 
 @pytest.fixture(scope="module", params=[0, 2])
 def synthetic_snapshot(request, tmp_path_factory):
-    return write_synthetic_rows(
-        tmp_path_factory.mktemp("engine"), 60_000, 35_000, variant=request.param
-    )
+    with write_earlier_forms() if request.param else contextlib.nullcontext():
+        return write_synthetic_rows(
+            tmp_path_factory.mktemp("engine"), 60_000, 35_000, variant=request.param
+        )
 
 
 def assert_same_values(plan, snapshot, parameters, context=""):
@@ -76,7 +79,9 @@ def test_generated_statistics(first_seed, tmp_path, monkeypatch):
     if shape == 2:
         monkeypatch.setattr(executor, "TARGET_BLOCK_BYTES", 20_000)
         monkeypatch.setattr(ranges, "MAX_LISTED_PAIRS", 500)
-    snapshot = write_rows(rows, tmp_path, segment_row_count=150 if shape == 0 else 10**6)
+    has_earlier_forms = first_seed // SEEDS_PER_DATASET // 4 % 2
+    with write_earlier_forms() if has_earlier_forms else contextlib.nullcontext():
+        snapshot = write_rows(rows, tmp_path, segment_row_count=150 if shape == 0 else 10**6)
     nonzero_count = 0
     for seed in range(first_seed, first_seed + SEEDS_PER_DATASET):
         statistic, plan, parameters = generate_case(seed)

@@ -14,11 +14,18 @@ from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.trees import build_tree
 from riverbend.storage.validation import validate_arrays
 from tests.engine.cases import write_synthetic_rows
+from tests.engine.earlier_forms import write_earlier_forms
 from tests.engine.test_engine_differential import assert_same_values
 from tests.privacy.test_large_patients import compile_plan
 from tests.privacy.test_stored_row_limits import write_patients
 
 pytestmark = pytest.mark.usefixtures("instruction_set")
+
+
+@pytest.fixture
+def earlier_forms():
+    with write_earlier_forms():
+        yield
 
 
 def draw_codes(generator, shape, length):
@@ -71,12 +78,17 @@ def test_damaged_tree_gives_a_result_or_an_error():
 
 
 @pytest.mark.parametrize("name", ["length_of_stay", "hba1c", "diagnosis_code/hba1c", "systolic_bp"])
-def test_packed_array_is_read_like_a_plain_one(name, tmp_path):
+def test_packed_array_is_read_like_a_plain_one(name, tmp_path, earlier_forms):
+    assert_is_read_like_plain_array(write_synthetic_rows(tmp_path, 6000, 10**6), name)
+
+
+@pytest.mark.parametrize("name", ["hba1c", "diagnosis_code/systolic_bp", "systolic_bp"])
+def test_nullable_column_is_read_like_a_plain_one(name, tmp_path):
     assert_is_read_like_plain_array(write_synthetic_rows(tmp_path, 6000, 10**6), name)
 
 
 @pytest.mark.parametrize("usual_cost", [0, 4_000_000, 9_999_900])
-def test_narrow_array_with_outliers_is_read_like_a_plain_one(usual_cost, tmp_path):
+def test_narrow_array_with_outliers_is_read_like_a_plain_one(usual_cost, tmp_path, earlier_forms):
     costs = usual_cost + np.arange(6000) % 100
     costs[::150] = np.linspace(0, 10_000_000, 40)
     snapshot = write_patients(tmp_path, [3] * 2000, total_cost=list(map(Decimal, costs.tolist())))
@@ -133,7 +145,7 @@ def assert_is_read_like_plain_array(snapshot, name):
         "visit_type/patients#0",
     ],
 )
-def test_inconsistent_array_is_found_without_its_hash(name, tmp_path):
+def test_inconsistent_array_is_found_without_its_hash(name, tmp_path, earlier_forms):
     original = write_synthetic_rows(tmp_path, 3000, 10**6)
     (segment,) = original.segments
     validate_arrays(original.manifest, segment)
@@ -145,7 +157,7 @@ def test_inconsistent_array_is_found_without_its_hash(name, tmp_path):
         validate_arrays(original.manifest, open_snapshot(original.directory).segments[0])
 
 
-def test_a_narrow_array_whose_sums_wrap_into_its_range_is_refused(tmp_path):
+def test_a_narrow_array_whose_sums_wrap_into_its_range_is_refused(tmp_path, earlier_forms):
     original = write_synthetic_rows(tmp_path, 6000, 10**6)
     (segment,) = original.segments
     content, arrays = bytearray(segment.path.read_bytes()), segment.description.arrays

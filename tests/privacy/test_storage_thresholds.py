@@ -1,26 +1,32 @@
-"""The stored form follows from exact counts and a hospital's secret, and from nothing else."""
+"""Which of the choices of how rows are stored one patient can change."""
 
-import numpy as np
+import pyarrow as pa
 import pytest
 
 from riverbend.engine.synthetic import generate_batches
+from riverbend.model.schema import Column, Schema
 from riverbend.protocol.schema import load_default_schema
 from riverbend.storage import thresholds
-from riverbend.storage.column_arrays import build_column_arrays
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.writer import write_snapshot
-from riverbend.synthetic.segments import plan_synthetic_layout
+from tests.privacy.test_uncovered_channels import mark_uncovered
 
 SCHEMA = load_default_schema()
-COLUMN = plan_synthetic_layout(SCHEMA)[0].columns["total_cost"]
-ROW_COUNT = 4096 * 199 + 400
 
 
-def describe_form(codes, secret):
-    """Return the suffixes, the base of a narrow array and the default of a sparse one."""
-    key = thresholds.ThresholdKey(bytes([secret]))
-    arrays = build_column_arrays(COLUMN, codes.astype("<u4"), len(codes), key)
-    return (*arrays, *(int(arrays[name][-1]) for name in ("#base", "#values") if name in arrays))
+def write_column(directory, column, values, **options):
+    """Return the segments of a snapshot in which each of values is one patient's only row."""
+    schema = Schema("visits", "id", (Column("id", "identifier", nullable=False), column))
+    value_type = pa.string() if column.type == "text" else pa.int64()
+    batch = pa.record_batch({"id": range(len(values)), column.name: pa.array(values, value_type)})
+    snapshot_id = write_snapshot([batch], schema, directory, **options)
+    return open_snapshot(directory / snapshot_id).manifest.segments
+
+
+def describe_form(directory, column, values):
+    """Return the bit width of each array, by name."""
+    [segment] = write_column(directory, column, values)
+    return {name: array.bit_width for name, array in segment.arrays.items()}
 
 
 def test_same_rows_and_secret_give_the_same_snapshot_id(tmp_path, monkeypatch):
@@ -33,29 +39,32 @@ def test_same_rows_and_secret_give_the_same_snapshot_id(tmp_path, monkeypatch):
     assert segment_counts == {1, 2}
 
 
-@pytest.mark.parametrize(
-    ("period", "suffix"),
-    [
-        ([0, 0, 0, 7], "#values"),
-        ([3, 5], "#values"),
-        ([9_000_000, *range(199)], "#base"),
-        ([*range(311_187, 311_387)], "#base"),
-    ],
-    ids=["sparse", "two defaults", "outliers", "two bases"],
-)
-def test_rows_that_shift_periodic_codes_do_not_change_their_form(period, suffix):
-    codes = np.resize(period, ROW_COUNT)
-    for secret in range(3):
-        neighbors = (np.append(np.full(count, period[-1]), codes) for count in range(4))
-        [form] = {describe_form(item, secret) for item in neighbors}
-        assert suffix in form
+@pytest.mark.parametrize("is_nullable", [False, True])
+@pytest.mark.parametrize("maximum", [200, 60_000, 10**9])
+def test_no_values_change_the_arrays_of_a_number(tmp_path, maximum, is_nullable):
+    column = Column("value", "integer", nullable=is_nullable, minimum=0, maximum=maximum)
+    spread_values = [index * maximum // 400 for index in range(400)]
+    periods = [spread_values, [7], [0, 0, 0, 7], [3, 5], [*range(200)], [maximum, *range(199)]]
+    periods += [[None], [None, None, None, 7], [None, *range(199)]] * is_nullable
+    first, *others = (describe_form(tmp_path, column, (item * 400)[:400]) for item in periods)
+    assert others == [first] * len(others)
 
 
+@pytest.mark.parametrize("is_nullable", [False, True])
 @pytest.mark.parametrize(
-    "period",
-    [[0] * 43 + [*range(1, 58)], [3, 5], [9_000_000, *range(113)]],
-    ids=["sparse", "two defaults", "outliers"],
+    "text_count",
+    [*range(1, 9), pytest.param(255, marks=mark_uncovered("her text needs 16 bits"))],
 )
-def test_secret_decides_the_form_near_a_threshold(period):
-    codes = np.resize(period, ROW_COUNT)
-    assert len({describe_form(codes, secret) for secret in range(12)}) == 2
+def test_one_more_text_does_not_change_the_arrays_of_a_column(tmp_path, text_count, is_nullable):
+    column = Column("value", "text", nullable=is_nullable)
+    texts = [f"A{index % text_count}" for index in range(600)]
+    assert describe_form(tmp_path, column, texts) == describe_form(tmp_path, column, [*texts, "B"])
+
+
+@mark_uncovered("the segment count has to rise at some row count")
+def test_one_patient_never_adds_a_segment(tmp_path):
+    column = Column("value", "integer", nullable=False, minimum=0, maximum=9)
+    first, second = (
+        write_column(tmp_path, column, [0] * count, segment_row_count=100) for count in (100, 101)
+    )
+    assert len(first) == len(second)

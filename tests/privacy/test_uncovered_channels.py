@@ -148,7 +148,7 @@ def test_padding_covers_a_small_patient_who_changes_the_method_of_her_block(tmp_
     [
         ("visit_id", 100),
         ("visit_id", 500),
-        pytest.param("total_cost", 100, marks=mark_uncovered("her outliers pass a threshold")),
+        ("total_cost", 100),
         ("total_cost", 500),
     ],
 )

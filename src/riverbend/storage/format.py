@@ -20,14 +20,15 @@ byte i // 8. A segment's arrays are:
 
 If an identifier has no array, each code equals the row's `_ordinal`. The writer always stores it,
 since one patient would otherwise decide how long every scan of her segment takes.
-An array NAME of codes in which one default code is frequent can be stored sparsely instead:
+An array NAME can be stored sparsely instead. The writer does that if the column has_validity, with
+NULL as the default code. Releases up to 0.4 did it for any frequent code:
 
     NAME#present  bitmap, per row: set where the code is not the default. If that is NULL, it shares
                   the bytes of NAME#valid.
     NAME#ranks    32 bits, per 64 rows: the number of bits that are set before those rows
     NAME#values   8 to 64 bits: the codes of the rows in NAME#present, and then the default
 
-Or, if the range of nearly all its codes fits half of its width:
+Those releases also stored it at half of its width, if the range of nearly all its codes fitted:
 
     NAME#base             16 to 64 bits, once: the start of that range
     NAME#differences      8 to 32 bits, per row: the code less NAME#base, or all ones for an outlier

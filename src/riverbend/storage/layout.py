@@ -88,7 +88,9 @@ def list_ranked_identifiers(schema: Schema) -> list[str]:
 def _plan_column(
     name: str, column: Column, minimum: int, value_count: int, dictionary: tuple[str, ...] = ()
 ) -> StoredColumn:
-    plane_count = get_plane_count(value_count, column.nullable)
+    # One patient's text could add a plane to an open text column, or replace its planes.
+    is_open_text = column.type == "text" and not column.values
+    plane_count = 0 if is_open_text else get_plane_count(value_count, column.nullable)
     return StoredColumn(
         name=name,
         value_count=value_count,

@@ -21,14 +21,12 @@ from riverbend.storage.format import (
     MONTH_SUFFIX,
     PATIENT_NUMBERS_NAME,
     PATIENTS_NAME,
-    SPARSE_SUFFIXES,
     Projection,
     Segment,
     StoredArray,
 )
 from riverbend.storage.layout import Layout
 from riverbend.storage.sorting import mark_changes, sort_rows
-from riverbend.storage.thresholds import ThresholdKey
 from riverbend.storage.trees import build_tree, compute_ranks, find_coarse_leaves
 from riverbend.system.threads import ThreadPool
 
@@ -98,13 +96,10 @@ class _ArrayWriter:
 class _TableBuilder:
     """Builds the arrays of one table of a segment."""
 
-    def __init__(
-        self, layout: Layout, blocks: list[TableBlock], pool: ThreadPool, key: ThresholdKey
-    ) -> None:
+    def __init__(self, layout: Layout, blocks: list[TableBlock], pool: ThreadPool) -> None:
         """Take the codes out of blocks, to bound the memory."""
         self._layout = layout
         self._pool = pool
-        self._key = key.derive_key(layout.schema.table)
         self.row_counts = np.concatenate([block.row_counts for block in blocks])
         self.increasing_identifiers = frozenset.intersection(
             *(b.increasing_identifiers for b in blocks)
@@ -159,14 +154,13 @@ class _TableBuilder:
     def _build_column(self, name: str) -> dict[str, Array]:
         stored, codes = self._layout.columns[name], self.codes[name]
         column_type = self._layout.schema.get_column(name.removesuffix(MONTH_SUFFIX)).type
-        arrays = build_column_arrays(stored, codes, len(codes), self._key.derive_key(name))
-        # Text is rarely tested for a range, and a sparse array already takes few bits per row.
+        arrays = build_column_arrays(stored, codes)
+        # Text is rarely tested for a range.
         if len(codes) and not (
             column_type in ("text", "identifier")
             or name.endswith(MONTH_SUFFIX)
             or stored.plane_count
             or codes.itemsize > 2
-            or SPARSE_SUFFIXES[0] in arrays
         ):
             arrays |= build_tree(codes)
             if (months := self.codes.get(name + MONTH_SUFFIX)) is not None:
@@ -174,17 +168,16 @@ class _TableBuilder:
         return {name + suffix: values for suffix, values in arrays.items()}
 
     def _copy_column(self, projection: Projection, name: str, rows: Array) -> dict[str, Array]:
-        codes, key = self.codes[name], self._key.derive_key(f"{projection.column}/{name}")
-        arrays = build_column_arrays(self._layout.columns[name], codes.take(rows), len(codes), key)
+        arrays = build_column_arrays(self._layout.columns[name], self.codes[name].take(rows))
         return {f"{projection.column}/{name}{suffix}": values for suffix, values in arrays.items()}
 
 
 def write_segment(
-    path: Path, layout: Layout, blocks: list[PatientBlock], pool: ThreadPool, key: ThresholdKey
+    path: Path, layout: Layout, blocks: list[PatientBlock], pool: ThreadPool
 ) -> WrittenSegment:
     """Write and sync the file at path. It consumes the codes of blocks."""
     tables = [
-        _TableBuilder(table, [block.tables[index] for block in blocks], pool, key)
+        _TableBuilder(table, [block.tables[index] for block in blocks], pool)
         for index, table in enumerate(layout.list_tables())
     ]
     row_counts = np.sum([table.row_counts for table in tables], axis=0)

@@ -11,7 +11,6 @@ from riverbend.storage.encoding import BlockEncoder, PatientBlock
 from riverbend.storage.layout import Layout
 from riverbend.storage.segment import WrittenSegment, write_segment
 from riverbend.storage.spill import SpilledRows, read_spilled_rows
-from riverbend.storage.thresholds import ThresholdKey
 from riverbend.system.task_processes import TaskProcess, serve_tasks
 from riverbend.system.threads import ThreadPool, open_thread_pool
 
@@ -30,7 +29,6 @@ class SpilledSegment(msgspec.Struct, frozen=True):
     blocks: list[list[SpilledRows]]
     checked_identifiers: frozenset[str]
     thread_count: int
-    threshold_key: ThresholdKey
 
 
 def write_spilled_segment(task: SpilledSegment, row_count: int) -> WrittenSegment:
@@ -50,7 +48,7 @@ def _write_blocks(task: SpilledSegment, pool: ThreadPool) -> WrittenSegment:
         return encoder.encode_block(list(map(read_spilled_rows, tables, schemas)))
 
     blocks = list(pool.run_tasks(partial(encode_block, tables) for tables in task.blocks))
-    return write_segment(Path(task.path), task.layout, blocks, pool, task.threshold_key)
+    return write_segment(Path(task.path), task.layout, blocks, pool)
 
 
 def _write_on_threads(task: SpilledSegment) -> WrittenSegment:

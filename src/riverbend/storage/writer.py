@@ -118,8 +118,7 @@ def write_snapshot(
         row_counts = np.sum([spill.bucket_row_counts for spill in spills], axis=0)
         total_row_count = int(row_counts.sum())
         block_row_count = max(_BLOCK_ROW_COUNT, total_row_count // _MAX_BLOCK_COUNT)
-        key = ThresholdKey(threshold_secret)
-        groups = _divide_buckets(row_counts, segment_row_count, key)
+        groups = _divide_buckets(row_counts, segment_row_count, ThresholdKey(threshold_secret))
         thread_count = min(max(3, count_cores() // max(len(groups), 1)), _MAX_SEGMENT_THREAD_COUNT)
 
         def read_rows(table: Schema) -> Iterator[EncodedRows]:
@@ -139,7 +138,6 @@ def write_snapshot(
                 [[spill.locate_buckets(block) for spill in spills] for block in blocks],
                 checked_identifiers,
                 thread_count if pools else 1,
-                key.derive_key(f"segment/{index}"),
             )
             return write_spilled_segment(task, row_counts[buckets.start : buckets.stop].sum())
 

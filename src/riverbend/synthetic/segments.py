@@ -10,7 +10,6 @@ from riverbend.model.schema import Schema
 from riverbend.storage.encoding import BlockEncoder
 from riverbend.storage.layout import Layout, plan_layout
 from riverbend.storage.segment import WrittenSegment, write_segment
-from riverbend.storage.thresholds import ThresholdKey
 from riverbend.storage.values import ValueEncoder
 from riverbend.synthetic.columns import MAX_IDENTIFIER_COUNT
 from riverbend.synthetic.rows import generate_block, generate_columns, split_blocks
@@ -52,7 +51,7 @@ def write_synthetic_segment(task: SegmentTask, on_rows: Callable[[int], None]) -
             encoder.encode_block([*map(ValueEncoder.encode_batch, value_encoders, batches)])
         )
         on_rows(len(rows))
-    return write_segment(Path(task.path), layout, blocks, ThreadPool(), ThresholdKey())
+    return write_segment(Path(task.path), layout, blocks, ThreadPool())
 
 
 if __name__ == "__main__":
