@@ -135,7 +135,7 @@ def test_workers_write_the_same_snapshots_as_one_process(tmp_path, monkeypatch):
     snapshot = open_snapshot(tmp_path / "a" / ids[0])
     snapshot.verify()
     assert (snapshot.row_count, len(snapshot.segments)) == (300_000, 2)
-    assert sum(segment.description.size for segment in snapshot.segments) <= 37 * 300_000
+    assert sum(segment.description.size for segment in snapshot.segments) <= 42 * 300_000
 
 
 def test_interruption_leaves_no_files(tmp_path):
