@@ -1,11 +1,19 @@
 import pytest
 
 from riverbend.deploy.backup import create_backup, restore_backup
+from riverbend.importing import importer
 from riverbend.storage import writer
 from tests.console.studies import restore_hospital_afterward
 from tests.data.samples import UNLIMITED_SCHEMA, format_csv, generate_records
 
 
+@pytest.fixture
+def constant_salt(monkeypatch):
+    """Make two imports have equal snapshot ids exactly if their schemas and rows are equal."""
+    monkeypatch.setattr(importer, "token_hex", lambda _: "0")
+
+
+@pytest.mark.usefixtures("constant_salt")
 def test_import_keeps_the_schema_of_a_dataset_that_the_hub_does_not_list(
     cli, create_cluster, tmp_path
 ):
@@ -85,6 +93,7 @@ def test_each_dataset_keeps_its_own_threshold_secret_across_a_restore(
     assert import_rows("hospital-01", "visits") == secret
 
 
+@pytest.mark.usefixtures("constant_salt")
 def test_only_a_new_dataset_gets_the_row_limit_of_the_shipped_schema(cli, create_cluster, tmp_path):
     cluster = create_cluster(hospital_count=1, total_rows=100, schema=UNLIMITED_SCHEMA)
     patient = {"patient_id": "1", "diagnosis_code": "I21.4", "procedure_code": None}
@@ -99,6 +108,7 @@ def test_only_a_new_dataset_gets_the_row_limit_of_the_shipped_schema(cli, create
     assert "patient_row_limit" in error
 
 
+@pytest.mark.usefixtures("constant_salt")
 def test_import_keeps_the_tie_order_and_names_a_shared_identifier(cli, create_cluster, tmp_path):
     cluster = create_cluster(hospital_count=1, total_rows=100)
     (tmp_path / "schema.toml").write_text("""table = "visits"
@@ -119,6 +129,7 @@ def test_import_keeps_the_tie_order_and_names_a_shared_identifier(cli, create_cl
     assert dataset.schema.list_patient_identifiers() == ["claim_id"]
 
 
+@pytest.mark.usefixtures("constant_salt")
 def test_a_corrected_export_gets_back_the_key_that_a_faulty_one_lost(cli, create_cluster, tmp_path):
     operator = create_cluster(hospital_count=1).get_profile_path("hospital-01-operator")
     records = generate_records(40)

@@ -86,14 +86,15 @@ def test_an_import_needs_allow_shrink_if_no_replica_has_the_current_rows(
     command = ("dataset", "import", "--profile", cluster.get_profile_path(OPERATOR))
     for row_count in (1, 150):
         (tmp_path / f"{row_count}.csv").write_text(format_csv(generate_records(row_count)))
-    expected_id = cli.read_json(*command, tmp_path / "150.csv")["snapshot_id"]
+    cli.read_json(*command, tmp_path / "150.csv")
     cluster.stop(*names)
     for name in names:
         shutil.rmtree(cluster.load_node_config(name).snapshot_directory)
         cluster.start(name)
     cluster.find_leader("hospital-01")
-    assert "--allow-shrink" in cli.read_error(3, *command, tmp_path / "1.csv")
-    assert cli.read_json(*command, tmp_path / "150.csv")["snapshot_id"] == expected_id
+    for name in ("1.csv", "150.csv"):
+        assert "--allow-shrink" in cli.read_error(3, *command, tmp_path / name)
+    assert cli.read_json(*command, tmp_path / "150.csv", "--allow-shrink")["row_count"] == 150
 
 
 def test_an_import_does_not_shrink_a_concurrent_one(create_cluster, tmp_path):

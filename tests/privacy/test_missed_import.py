@@ -1,4 +1,4 @@
-"""A replica that was down during an import lacks its snapshot only if a row has changed."""
+"""A replica that was down during an import fetches its snapshot, whether or not a row has changed."""
 
 import asyncio
 import contextlib
@@ -6,11 +6,12 @@ from typing import NamedTuple
 
 import pytest
 
-from riverbend.engine.synthetic import create_synthetic_snapshot
+from riverbend.importing.importer import import_files
 from riverbend.owner.compute.tasks import GetPeerStatus
 from riverbend.protocol.calls import NodeStatus
 from riverbend.transport.endpoint import Endpoint
 from riverbend.transport.identity import Credentials
+from tests.data.samples import format_csv, generate_records
 from tests.deploy.waiting import wait_until
 
 HOSPITAL, DATASET, ROW_COUNT = "hospital-01", "hospital-01/visits", 100
@@ -60,19 +61,25 @@ def observations(create_module_cluster, tmp_path_factory):
     """Those of an import of equal rows, and then of one with a further row."""
     cluster = create_module_cluster(hospital_count=1, row_counts=[ROW_COUNT])
     directory = tmp_path_factory.mktemp("snapshots")
-    changed_id = create_synthetic_snapshot(cluster.settings.schema, ROW_COUNT + 1, 0, directory)
-    paths = cluster.get_snapshot_path(HOSPITAL), directory / changed_id
+    with cluster.connect(f"{HOSPITAL}-operator") as operator:
+
+        def import_rows(row_count):
+            (path := directory / "rows.csv").write_text(format_csv(generate_records(row_count)))
+            secret, schema = operator.get_threshold_secret(DATASET), cluster.settings.schema
+            report = import_files([path], schema, directory, threshold_secret=secret)
+            return directory / report.snapshot_id
+
+        operator.publish_dataset(DATASET, operator.upload_snapshot(import_rows(ROW_COUNT)))
+        paths = [import_rows(count) for count in (ROW_COUNT, ROW_COUNT + 1)]
     return [miss_import(cluster, path) for path in paths]
 
 
-def test_only_the_hospital_sees_that_a_replica_fetches_changed_rows(observations):
-    equal, changed = observations
-    assert equal.operator_status.problems == []
-    assert "is being verified or fetched" in changed.operator_status.problems[0]
-    assert equal.admin_status.problems == changed.admin_status.problems == []
+def test_only_the_hospital_sees_that_a_replica_fetches_rows(observations):
+    for observation in observations:
+        assert "is being verified or fetched" in observation.operator_status.problems[0]
+        assert observation.admin_status.problems == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only changed rows need a fetch")
 def test_the_number_of_workers_hides_whether_a_row_changed(observations):
     equal, changed = observations
     assert equal.takes_jobs == changed.takes_jobs

@@ -6,6 +6,7 @@ import os
 from collections.abc import Callable, Generator, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from secrets import token_hex
 from typing import Literal
 
 import msgspec
@@ -65,8 +66,9 @@ def import_files(
     work and discards the snapshot. on_progress receives a phase with its completed and total
     amount: "reading" in bytes, then "writing" in rows. expected_rows is the source's row count, of
     all tables and with invalid rows. Files with another count raise InvalidRequestError.
-    threshold_secret is the hospital's reply to GetThresholdSecret. Without it, the thresholds that
-    decide how rows are stored are public.
+    threshold_secret is the hospital's reply to GetThresholdSecret. With it, each call gives a new
+    snapshot_id, so that no replica already has the snapshot if the rows are unchanged. Without it,
+    equal rows give equal ids, and the thresholds that decide the segment count are public.
     """
     mapping = mapping or Mapping()
     validate_mapping(mapping, schema)
@@ -113,6 +115,7 @@ def import_files(
                 checked_identifiers=list_identifier_names(mapping, schema, is_verbatim=False),
                 limits_own_texts=True,
                 threshold_secret=threshold_secret,
+                salt=token_hex(16) if threshold_secret else "",
                 pools=pools,
             )
             _, manifest = read_manifest(directory / snapshot_id)

@@ -152,6 +152,8 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     tables: "tuple[Manifest, ...]" = ()
     # The IMPORTER_VERSION that wrote it, or 0 before format version 3.
     importer_version: int = 0
+    # Random, so that the id does not show whether two imports have equal rows.
+    salt: str = ""
 
 
 def count_table_rows(manifest: Manifest) -> dict[str, int]:

@@ -83,6 +83,7 @@ def write_snapshot(
     checked_identifiers: frozenset[str] = frozenset(),
     limits_own_texts: bool = False,
     threshold_secret: bytes = b"",
+    salt: str = "",
     pools: WriterPools | None = None,
 ) -> str:
     """Write the rows of batches to output_directory/<snapshot_id>, and return snapshot_id.
@@ -92,6 +93,7 @@ def write_snapshot(
     In the columns checked_identifiers, spellings such as 7 and 007 are refused, since they may be
     one identifier. limits_own_texts applies check_own_texts. Without pools, the calling thread does
     all the work. threshold_secret keys the thresholds of thresholds.py, and so can change the id.
+    salt changes only the id.
 
     The snapshot's schema lacks belongs_to_patient where patients share an identifier's values.
     """
@@ -154,7 +156,7 @@ def write_snapshot(
         if verified_schema != schema:
             verified_schema = msgspec.structs.replace(verified_schema, declared_schema=schema)
         layout = dataclasses.replace(layout, schema=verified_schema)
-        return publish_snapshot(staging_directory, layout, segments)
+        return publish_snapshot(staging_directory, layout, segments, salt)
 
 
 def get_segment_path(staging_directory: Path, segment_index: int) -> Path:
@@ -184,10 +186,11 @@ def create_staging_directory(output_directory: Path) -> Iterator[Path]:
 
 
 def publish_snapshot(
-    staging_directory: Path, layout: Layout, segments: list[WrittenSegment]
+    staging_directory: Path, layout: Layout, segments: list[WrittenSegment], salt: str = ""
 ) -> str:
     """Add the manifest, rename staging_directory to the snapshot's id, and return that id."""
-    content = msgspec.json.encode(_build_manifest(layout, segments), order="deterministic")
+    manifest = msgspec.structs.replace(_build_manifest(layout, segments), salt=salt)
+    content = msgspec.json.encode(manifest, order="deterministic")
     replace_file(staging_directory / MANIFEST_NAME, content)
     directory = staging_directory.with_name(hashlib.sha256(content).hexdigest())
     try:
