@@ -38,3 +38,6 @@ But bursts of 300 runs on three workers, whose scans take four times their CPU t
 
 So on shared cores this is a refusal of bursts by other means, as requiring a core for each worker would be. It was not adopted. A worker that spins through its padded time needs five to nine times
 the CPU time, and the Burst already takes about two thirds of what its machine has in 30 s.
+
+Widening the noise only for plans over pairs would spare the bursts. In the model, a lone run on cores that are 1, 2, 4 and 10 times slower then took 2.8, 5.4, 10.5 and 26 s for enumerated pairs. Sorted pairs took 12 and 24 s, and missed the default
+deadline from a factor of 4, which is usual in a burst. It also needs the factor without measuring the scan, whose waits show its CPU time. A probe before or after the scan reads the same whether the core is free throughout or is taken during the scan alone.

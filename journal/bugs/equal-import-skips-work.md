@@ -19,6 +19,6 @@ The time of the publication gave 0.45 (14 and 14 imports of a million rows, on a
 
 **Cost.** An import of equal rows takes the time, the disk space and the contact with the hub that any other takes. So does the repetition of an interrupted import.
 
-**Not measured.** For the one round trip of that status call, the leader can use its peers' workers only if the rows are equal. [A replica that missed the import](status-shows-hash-of-rows.md) remains open.
+**Not measured.** For the one round trip of that status call, the leader can use its peers' workers only if the rows are equal. That and [a replica that missed the import](missed-import-shows-changed-rows.md) ended once each import got a new id.
 
 **Tests.** The last two tests of `tests/owner/test_queued_runs.py`, and the last of `tests/owner/test_snapshot_store.py` and of `tests/owner/test_snapshot_space.py`.

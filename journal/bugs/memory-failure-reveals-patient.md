@@ -34,3 +34,14 @@ allocation fails would put the same noise on two exact values, and the kernel us
 **A failed attempt.** Reserving the texts of the largest patient before each scan, as for her vectors. With 4,096 rows and `lpad` to 300 or 900 characters, her scan still failed
 under an address limit that a small patient's passed, also with 512 MiB more reserved. The kernels have DuckDB evaluate text functions, and it does not take the reserved
 pages. Holding DuckDB's own 2 GiB would cost 1.8 s for each fresh reservation on a loaded machine. Declining such plans unless a control group guarantees their memory would refuse them on every default installation.
+
+**Two further attempts.** DuckDB's allocator is jemalloc. It kept its pages with `dirty_decay_ms:-1` in `DUCKDB_JE_MALLOC_CONF`, and each variant then ran before a scan that could get only 2 MiB more. The patient had 4,096 rows. Times are CPU times on a loaded machine.
+
+| Before each scan | `lpad` of every cost to 900 characters | The same, only at her age | Cost |
+|---|---|---|---|
+| Nothing | She fails | She fails | A small scan takes 3 to 9 ms |
+| Scan a synthetic patient of her size | She passes | She fails | 10 to 70 ms |
+| Fill the plan's bound in both allocators | She passes | She passes | 340 to 850 ms, and 776 MiB that the worker keeps |
+
+The first hides only the patients whom the SQL treats like the synthetic one. The second works for these plans, at about 100 times the CPU time of a small scan and twice the plan's memory. Even `total_cost::VARCHAR LIKE '%7'` went from 3 to 32 ms, for every part of every run. A plan in DuckDB has a bound of
+up to 6 GiB. The workers would themselves cause the shortage, so neither was adopted.

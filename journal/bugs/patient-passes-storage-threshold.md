@@ -1,27 +1,48 @@
-# One patient can change how a segment stores a column, or cause a slow recovery (open)
+# One patient could change how a segment stores a column (partly fixed)
 
-Recorded as known issues. An independent model reviewer proposed to take every column's width from the schema.
+Recorded as a known issue. An independent model reviewer proposed to take every column's width from the schema.
 
-**How it shows.** A column is stored narrow or sparse if few enough of its values are unusual. The limit has a secret factor of 1 to 1.25. In a full segment whose other rows
-are within that range, a patient's outliers end the narrow form with a probability of their number over about 16,000. Scans then take another time.
+**How it showed.** A column was stored narrow or sparse if few enough of its values were unusual. The limit had a secret factor of 1 to 1.25. In a full segment whose other rows
+were within that range, a patient's outliers ended the narrow form with a probability of their number over about 16,000. Changing all columns at once moved a scan of that segment by a median of 0.3 times the estimate p for one patient, and by at most 3.7 times.
 
-**The attempt.** One synthetic segment of 8 million visits was written without those forms. The time is the sum of the best of five scans for the 40 statistics of `benchmarks/unseen`.
+Bit planes had the same mistake, without a secret. The ninth text of an open text column ended its planes in every segment. On 4 million rows, a count under `LIKE` then took 1.7 ms instead of 0.7, with p = 0.31 ms.
 
-| Forms | Bytes per row | CPU time, ms |
-|---|--:|--:|
-| All | 34.5 | 161 |
-| No narrow one | 37.6 | 162 |
-| Neither | 44.0 | 166 |
+**Cause.** The writer chose each form from the codes.
 
-Changing all columns at once moved a scan by a median of 0.3 times the estimate p for one patient, and by at most 3.7 times. Without the narrow form alone, the expected failure would pass, but the sparse
-form and the number of segments keep their thresholds. Without both, the rows take 27% more memory, and the Burst's cluster of about 100 GB would hardly fit its machine. So neither was adopted. Some threshold for the number of
-segments has to remain.
+**Fix.** It chooses from the schema. A nullable column without planes is sparse, with NULL as its default, and keeps its wavelet tree. No array is narrow, and open text has no planes.
+The readers of the other forms stay for earlier snapshots, and `tests/engine/earlier_forms.py` writes those forms for the differential tests.
 
-**Left to do.** A reviewer judged that the memory is no reason to keep the leak, so dropping the forms is still the fix to land. Earlier snapshots need their readers. The tests of those readers,
-in `tests/engine/test_storage_structures.py` and `tests/data/test_forged_snapshots.py`, then need a writer of their own, and the Burst has to be measured again.
+One synthetic segment of 8 million visits was written in each way. A time is the sum of the mean CPU times of about 40 statistics, in ms. The forms alternated in one process, on a loaded machine.
 
-**Earlier snapshots.** Declining runs on them until they are imported again would close their further cases, and stop every upgraded hospital that no longer has its files. That was not built.
+| Forms | Bytes per row | `examples` | `benchmarks/unseen` | `benchmarks/evaluation` |
+|---|--:|--:|--:|--:|
+| Chosen from the codes | 34.5 | 129 | 259 | 458 |
+| All plain | 44.0 | 130 | 267 | 452 |
+| Sparse if nullable, without a tree | 39.5 | 139 | 273 | 456 |
+| Sparse if nullable, with a tree (adopted) | 40.5 | 131 | 267 | 453 |
 
-**Engine errors.** The recovery bisects the patients and calls DuckDB. To hide it, every scan would need the margin of a plan in DuckDB, for an error for which no SQL is known.
+All plain would be simpler, but by calculation the Burst's arrays would take 89 GB, or eight more of its hospitals would have to divide their segments.
 
-**Tests.** The two expected failures in `tests/privacy/test_uncovered_channels.py`.
+**Cost.** The `visits` rows take 17% more memory and disk, and the Burst's arrays by calculation 82 GB instead of 70. `cluster up` allows for that, so the same 29 hospitals hold all their segments.
+Synthetic `omop` rows took 47 bytes instead of 30 without the trees, and the same CPU time. Nominal sizes, p and margins are unchanged. A statistic that reads a nullable column with few NULLs can take
+longer: one of the 121 went from 3.5 to 6.6 ms.
+
+**Tests.** `tests/privacy/test_storage_thresholds.py`, and `test_one_patient_does_not_change_how_a_segment_stores_a_column` in `tests/privacy/test_uncovered_channels.py`. Thirteen of their cases fail without the fix.
+
+## What remains (open)
+
+**The number of segments.** Add patients one at a time to a dataset of one segment. Unless a segment may grow without limit, and so outgrow a node's memory, one of them adds a segment. A secret can only hide
+which one, and it does.
+
+**A dictionary's size.** Codes have 8 bits for up to 255 texts, and 16 for up to 65,535. On 4 million rows, the 256th text moved two counts by 0.3 ms, which is about p, and the 65,536th by 1.1 and 5.6 ms.
+Codes of 32 bits for every open text column would end that, for about 5 more bytes per row of `visits` by calculation, and the slower lookup for all. The engine also derives dictionaries, as for `left(code, 3)`,
+and rounds their sizes to powers of 2 in combined keys, so those thresholds would remain. That was not built.
+
+**The largest partitions of an index** get a bitmap of patients and decide the patients' order, and one patient can break a tie between two. That was not measured.
+
+**Earlier snapshots** keep the forms that their codes chose. Declining runs on them until they are imported again would close that, and stop every upgraded hospital that no longer has its files. That was not built.
+
+**Engine errors.** The recovery bisects the patients and calls DuckDB. With an injected error, a sum over 200, 100,000 and a million rows took 16 to 37, 19 to 24 and 41 to 70 ms, instead of 0.2 to 0.3. That is up to 130 times its p of 0.53 ms, and it grows with the
+rows. To cover even that, every ordinary run would need a margin of about 3 s instead of 30 ms, for an error for which no SQL is known.
+
+The expected failures are in the same two files.

@@ -15,3 +15,16 @@ With the same slow period, a wait of 65 s and a restart, the slowest run took 0.
 The operator can delete `padding/`.
 
 **Tests.** `test_load_padding_of_a_slow_period_expires` and `test_expiring_load_padding_bounds_the_late_loads_of_a_year`, in `tests/privacy/test_uncovered_channels.py`.
+
+## What remains (open)
+
+A disk that is slow for one minute of every day soon lengthens loads all day. A simulated year had 30 loads of 2 s in each such minute, for a padding of 20 ms:
+
+| Factor on the lifetime at each repetition | Late loads in the year | Days on which a load was still padded to over 1 s, 12 hours later |
+|--:|--:|--:|
+| 4, as released | 110 | 358 |
+| 2 | 183 | 352 |
+| 1 | 3,450 | 0 |
+
+So only a lifetime that never grows helps, and it bounds nothing. A node cannot tell that disk from one that an observer slows for a minute to get further late loads, and its padding either
+outlasts the day in both histories or in neither. `test_daily_slow_minute_does_not_lengthen_other_loads` is the expected failure.

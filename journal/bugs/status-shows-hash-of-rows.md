@@ -21,8 +21,6 @@ A replica that was down during an import reports that problem only if a row has 
 polled it learned that bit. A status now has the problem, and `is_preparing`, only for the hospital's own members. The local cluster and the fault tests
 ask with each hospital's operator. `/health` still has it, since it is the hospital's own readiness check.
 
-**What remains (open).** That replica takes no jobs until it has fetched the rows, so the hospital has fewer workers for longer if a row changed. Answer times under load
-could show that; this was not measured. Only a fetch of equal rows too would hide it. The replica would need a durable record of the publications for which it
-has received each snapshot, and a second state in which it serves the rows to peers but not to its workers. That was not built.
+That replica also [took jobs later](missed-import-shows-changed-rows.md) if a row had changed, which is fixed too.
 
-**Tests.** `tests/privacy/test_missed_import.py`, with an expected failure for the workers.
+**Tests.** `tests/privacy/test_missed_import.py`.

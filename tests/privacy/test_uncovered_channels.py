@@ -220,6 +220,17 @@ def test_expiring_load_padding_bounds_the_late_loads_of_a_year(tmp_path, monkeyp
     assert 5 < late_count <= 3 + 2 * 11
 
 
+@mark_uncovered("only a growing lifetime bounds the late loads of a year")
+def test_daily_slow_minute_does_not_lengthen_other_loads(tmp_path, monkeypatch):
+    padding = LoadPadding(0.02, 0, tmp_path)
+    for day, second in itertools.product(range(14), range(0, 60, 2)):
+        slow_time = 1_893_456_000 + day * 86_400 + second
+        monkeypatch.setattr(time, "time", lambda now=slow_time: now)
+        padding.pad_duration(1000, 2)
+    monkeypatch.setattr(time, "time", lambda: slow_time + 43_200)
+    assert padding.pad_duration(1000, 0) <= 0.02 * 1.5**3
+
+
 def test_late_load_succeeds_if_its_count_cannot_be_stored(tmp_path):
     (tmp_path / "file").touch()
     padding = LoadPadding(0.02, 0, tmp_path / "file/loads")

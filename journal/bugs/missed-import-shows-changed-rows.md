@@ -1,0 +1,21 @@
+# A replica that missed an import showed whether a row had changed
+
+Recorded as a known issue, after [a status showed the same bit](status-shows-hash-of-rows.md).
+
+**How it showed.** A replica was down during an import. If no row had changed, it took jobs as soon as it was back. Otherwise it first fetched the snapshot, so its hospital had fewer workers for longer.
+Likewise, after every replica had lost the rows, an import without `--allow-shrink` was published exactly if its rows were unchanged.
+
+**Cause.** A snapshot's id was a function of its rows, so the replica already had the snapshot of an unchanged export.
+
+**Fix.** An import for a hospital puts a random salt into the manifest, and so has a new id. That covers `dataset import`, `cluster up --from-files`, and `import_files` with a `threshold_secret`.
+An id now repeats only if the operator publishes one snapshot again, or imports without the secret.
+
+| Not adopted | Why |
+|---|---|
+| A replica fetches a second copy unless it has received the upload | It needs a durable record for each publication, and a state in which it serves peers but not its workers. After `dataset confirm`, no replica has had an upload, so all would stop. |
+| A salt that follows from the current publication | A repeated import would keep its id and its disk space, but a replica that misses the repetition would show whether the rows had changed since the first attempt. |
+
+**Cost.** An operator can no longer compare ids to see that an export is unchanged. Each attempt that uploads but does not publish keeps its own copy for 70 minutes.
+If no replica has the current rows, an import of the same files needs `--allow-shrink` too.
+
+**Tests.** Both tests of `tests/privacy/test_missed_import.py`, which fail without the fix, and `test_an_import_needs_allow_shrink_if_no_replica_has_the_current_rows` in `tests/cli/test_snapshot_commands.py`.
