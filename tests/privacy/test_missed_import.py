@@ -1,4 +1,4 @@
-"""A replica that was down during an import fetches its snapshot, whether or not a row has changed."""
+"""A replica that was down during an import fetches its snapshot, even if no row has changed."""
 
 import asyncio
 import contextlib
