@@ -34,6 +34,7 @@ def check_condition(condition, value=None, other_schema=SCHEMA):
         "code LIKE ANY ('I214%', 'I219%')",
         "starts_with(code, 'I214') OR age > 50",
         "left(code, 4) = 'I214'",
+        "substring(code, 0, 3) = 'E11'",
         "left(code, 3) = 'I21.4'",
         "lower(code) LIKE 'I21%'",
         "replace(code, '.', '') LIKE 'I21.4%'",
@@ -71,6 +72,7 @@ def test_an_unmatched_condition_is_refused(condition):
         "sex <> 'unknown'",
         "code = 'E849.0'",
         "code LIKE 'LOCAL-%'",
+        "substring(code, 0, 4) = 'E11'",
         "code LIKE '% %'",
         "code LIKE 'u%'",
         "regexp_matches(code, '[a-z]')",
@@ -92,6 +94,22 @@ def test_a_parameter_value_is_refused_unless_it_disables_its_condition():
     check_condition(f"NOT EXISTS ({SUBQUERY} AND b.visit_type = $p)", "none")
     with pytest.raises(InvalidRequestError, match="visit_type is never 'all'"):
         check_condition("visit_type = $p", "all")
+
+
+@pytest.mark.parametrize(
+    ("text", "expected", "misspelled"),
+    [
+        ("if(age < 18, 'child', 'adult')", "adult", "Adult"),
+        ("dayname(admit_date)", "Monday", "monday"),
+        ("strftime(admit_date, '%Y-%m')", "2020-01", "2020-1"),
+    ],
+)
+def test_a_parameter_must_match_a_text_that_the_sql_writes(text, expected, misspelled):
+    check_condition(f"{text} = $p", expected)
+    check_condition(f"$p = 'all' OR {text} = $p", "all")
+    check_condition(f"{text} <> $p", misspelled)
+    with pytest.raises(InvalidRequestError, match=f"is never '{misspelled}'"):
+        check_condition(f"{text} = $p", misspelled)
 
 
 def test_one_hospital_may_lack_a_value_but_not_spell_it_differently():

@@ -1,20 +1,24 @@
-"""Refuses a request with a filter that no number or date can pass, or a comparison with NULL.
+"""Refuses a request with a filter that no value can pass, or a comparison with NULL.
 
-analysis/unmatched_conditions.py does the same for texts. The client applies both rules.
+analysis/unmatched_conditions.py checks the spelling of stored texts. The client applies both rules.
 """
 
 from collections.abc import Iterable, Iterator
 
 from sqlglot import exp
 
-from riverbend.model.expressions import Expression, Operation, get_column_names
-from riverbend.model.relations import Filter, Join, Relation, get_inputs
+from riverbend.model.expressions import BOOLEAN, Expression, Operation, get_column_names
+from riverbend.model.relations import Filter, Group, Join, Relation, get_inputs
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import Statistic
 from riverbend.query import limits, regression
+from riverbend.query.analysis.automata import StepCounter
+from riverbend.query.analysis.exclusive_texts import list_exclusive_texts
+from riverbend.query.analysis.unmatched_texts import MAX_STEP_COUNT
 from riverbend.query.binder.scopes import Compilation
 from riverbend.query.builders import NUMERIC_KINDS, split_connective
 from riverbend.query.compiler import bind_statistic
+from riverbend.query.plan import Aggregation
 from riverbend.query.refusals import RefusalError
 from riverbend.query.syntax.parsing import parse_sql, unwrap_parentheses
 
@@ -22,7 +26,7 @@ _COMPARISONS = ("equal", "less", "less_equal", "greater", "greater_equal", "in")
 
 
 def refuse_impossible_filters(statistic: Statistic, schemas: Iterable[Schema]) -> None:
-    """Raise InvalidRequestError if, in all schemas, a filter leaves a compared value no range."""
+    """Raise InvalidRequestError if, in all schemas, no value can pass a filter."""
     limits.raise_recursion_limit()
     _refuse_null_comparisons(parse_sql(statistic.sql))
     errors = []
@@ -40,6 +44,12 @@ def _refuse_null_comparisons(root: exp.Expr) -> None:
         if any(isinstance(unwrap_parentheses(item), exp.Null) for item in node.iter_expressions()):
             raise RefusalError(
                 "a comparison with NULL is never true; write IS NULL or IS NOT NULL", node
+            )
+    for test in root.find_all(exp.In):
+        if isinstance(test.parent, exp.Not) and exp.null() in test.expressions:
+            raise RefusalError(
+                "NOT IN a list with NULL is never true; remove the NULL, which it excludes anyway",
+                test.parent,
             )
 
 
@@ -61,10 +71,26 @@ def _list_required_relations(root: Relation) -> list[Relation]:
     return list(reversed(relations.values()))
 
 
+def _list_counted(
+    aggregation: Aggregation, relations: Iterable[Relation]
+) -> list[tuple[Expression, Relation]]:
+    """Return each aggregate's FILTER and Boolean argument, with the rows that it tests."""
+    tests = [(sample.condition, aggregation.input) for sample in aggregation.samples]
+    for group in (node for node in relations if isinstance(node, Group)):
+        tests += ((t, group.input) for a in group.aggregates for t in (a.condition, a.argument))
+    return [(test, rows) for test, rows in tests if test and test.type == BOOLEAN]
+
+
 def _list_impossible_filters(compilation: Compilation) -> Iterator[RefusalError]:
+    steps = StepCounter(MAX_STEP_COUNT)
     for select, aggregation in compilation.aggregations.values():
+        relations = _list_required_relations(aggregation.input)
+        filters = [(node.condition, node.input) for node in relations if isinstance(node, Filter)]
+        for conditions in (filters, *([item] for item in _list_counted(aggregation, relations))):
+            for texts in list_exclusive_texts(conditions, compilation.inference, steps):
+                yield RefusalError(f"no text can pass its comparison with {texts}", select)
         # An input's empty range also empties the filters above it.
-        for node in _list_required_relations(aggregation.input):
+        for node in relations:
             tests = split_connective("and", node.condition) if isinstance(node, Filter) else ()
             for test in tests:
                 if not isinstance(test, Operation) or test.operator not in _COMPARISONS:

@@ -135,6 +135,17 @@ def build_trie(texts: Iterable[str]) -> Automaton:
     return automaton
 
 
+def unite_automata(automata: Iterable[Automaton]) -> Automaton:
+    """Return the automaton of the texts that any of automata accepts."""
+    union = Automaton()
+    for item in automata:
+        offset = len(union.edges)
+        union.edges += ([(label, offset + end) for label, end in edges] for edges in item.edges)
+        union.add_edge(0, None, offset)
+        union.add_edge(offset + 1, None, 1)
+    return union
+
+
 def build_range(bound: str, is_lower_bound: bool) -> Automaton:
     """Return the automaton of the texts from bound on, or else up to bound, inclusive."""
     if not bound.isascii():

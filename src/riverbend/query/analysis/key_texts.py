@@ -13,8 +13,9 @@ from riverbend.model.expressions import (
     Expression,
     Operation,
     encode_value,
+    get_column_names,
 )
-from riverbend.model.relations import Relation
+from riverbend.model.relations import Relation, get_output_names, walk_relation
 from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.analysis.key_neighbors import collect_definitions, resolve_column
 from riverbend.query.render.evaluation import evaluate_expression
@@ -34,11 +35,12 @@ class KeyTexts:
     """`pattern` matches every text of `key`. `labels` are the constants that it can equal."""
 
     def __init__(self, key: Expression, relation: Relation, inference: DomainInference) -> None:
-        self._relation, self._inference = relation, inference
+        self._relations, self._inference = list(walk_relation(relation))[::-1], inference
         self._definitions = collect_definitions(relation)
         self._node_count = 0
         self.labels: list[str] = []
         self.pattern = re.compile(self._build_pattern(key, is_whole=True))
+        self.is_unrestricted = f"(?:{_ANY_TEXT})" == self.pattern.pattern
 
     def _build_pattern(self, node: Expression, is_whole: bool = False) -> str:
         node = resolve_column(node, self._definitions)
@@ -57,15 +59,23 @@ class KeyTexts:
             case Call("concat", parts):
                 options = ["".join(map(self._build_pattern, parts))]
             case Call("strftime", (_, Constant(str(text)))):
-                options = ["".join(map(_translate_specifier, re.findall("%-?.|[^%]", text)))]
+                options = [translate_date_format(text)]
             case _:
                 options = self._list_options(node)
         return f"(?:{'|'.join(options)})" if options else "(?!)"
 
     def _list_options(self, node: Expression) -> list[str]:
-        if values := self._inference.infer_domain(node, self._relation).values:
+        # A later filter on node does not restrict the value that LAG or MIN took from another row.
+        names = get_column_names(node)
+        sources = (item for item in self._relations if names <= get_output_names(item))
+        if values := self._inference.infer_domain(node, next(sources, None)).values:
             return [re.escape(str(value)) for value in values]
         return [_PATTERNS.get(node.function, _ANY_TEXT) if isinstance(node, Call) else _ANY_TEXT]
+
+
+def translate_date_format(text: str) -> str:
+    """Return the pattern of the texts that strftime writes with the format text."""
+    return "".join(map(_translate_specifier, re.findall("%-?.|[^%]", text)))
 
 
 @functools.cache

@@ -77,8 +77,8 @@ def build_transducer(function: str, arguments: Sequence[Value]) -> Transducer:
             return _convert_case(getattr(str, function))
         case "left", int(length) if length >= 0:
             return _select_characters(0, length)
-        case "substring", int(start), int(length) if start > 0 and length >= 0:
-            return _select_characters(start - 1, start - 1 + length)
+        case "substring", int(start), int(length) if start >= 0 and length >= 0:
+            return _select_characters(max(start - 1, 0), max(start - 1 + length, 0))
         case "replace", str(old), str(new) if len(old) == 1 and len(new) <= 1:
             return _replace_character(old, new)
         case "split_part", str(separator), int(number) if len(separator) == 1 and number > 0:

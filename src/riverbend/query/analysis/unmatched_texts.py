@@ -21,9 +21,10 @@ from riverbend.model.expressions import (
     Operation,
     Parameter,
     Value,
+    get_column_names,
     list_distinct_nodes,
 )
-from riverbend.model.relations import Relation, Scan, list_column_sources, walk_relation
+from riverbend.model.relations import Relation, Scan, UnionAll, list_column_sources, walk_relation
 from riverbend.model.schema import Column as SchemaColumn
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import ParameterDomain
@@ -37,6 +38,7 @@ from riverbend.query.analysis.automata import (
     parse_regexp,
     transform_texts,
 )
+from riverbend.query.analysis.key_texts import translate_date_format
 from riverbend.query.analysis.text_languages import (
     build_column_automaton,
     build_spelling_automaton,
@@ -198,6 +200,7 @@ class TextChecker:
         steps: StepCounter,
     ) -> None:
         self._origins = _trace_origins(relations, schema)
+        self._has_union = any(isinstance(item, UnionAll) for item in relations)
         self._parameters = parameters
         self._steps = steps
         self._values: dict[Expression, Sequence[Value]] = {}
@@ -224,7 +227,8 @@ class TextChecker:
             arguments = [self._get_value(item, row_index) for item in test.arguments]
             list_sources = functools.partial(self._list_sources, test.subject, variables, row_index)
             try:
-                yield self._find_mismatch(list_sources, test.operator, arguments)
+                mismatch = self._find_mismatch(list_sources, test.operator, arguments)
+                yield mismatch or self._find_label_mismatch(test, list_sources, arguments)
             except UndecidableError:
                 yield None
 
@@ -283,6 +287,11 @@ class TextChecker:
                 return [self._sources[key]]
             case Constant(value):
                 return [_Source(build_trie([] if value is None else [str(value)]))]
+            case Call("dayname" | "monthname" as function):
+                text_format = "%A" if function == "dayname" else "%B"
+                return [_Source(parse_regexp(translate_date_format(text_format)))]
+            case Call("strftime", (_, Constant(str(text_format)))):
+                return [_Source(parse_regexp(translate_date_format(text_format)))]
             case Call(function, (text, *others)) if self._list_variables(*others) <= variables:
                 arguments = tuple(self._get_value(item, row_index) for item in others)
                 sources = self._list_sources(text, variables, row_index, domain)
@@ -379,6 +388,25 @@ class TextChecker:
             return Mismatch("misspelled", summary, hint)
         is_possible = is_open and can_match(list_sources("any"))
         return Mismatch("unusual" if is_possible else "impossible", summary, hint)
+
+    def _find_label_mismatch(
+        self,
+        test: TextTest,
+        list_sources: Callable[[_Domain], list[_Source]],
+        arguments: list[Value],
+    ) -> Mismatch | None:
+        """Check a parameter against the texts that the SQL writes."""
+        name = test.arguments[0].name if isinstance(test.arguments[0], Parameter) else None
+        # The optimizer copies a filter to each branch of a union, which has only some labels.
+        if not name or self._has_union or not get_column_names(test.subject):
+            return None
+        sources = list_sources("declared")
+        if any(item.column for item in sources) or self._can_match(
+            sources, test.operator, arguments
+        ):
+            return None
+        summary = f"the text compared with ${name} {_describe_failure(test.operator, arguments)}"
+        return Mismatch("impossible", summary, "Spell it as the SQL writes it.")
 
     def _find_dotless_code_hint(
         self, sources: list[_Source], operator: str, text: str

@@ -1,0 +1,95 @@
+"""A filter is refused if no text can pass it, also where the SQL computes that text."""
+
+import pytest
+
+from riverbend import InvalidRequestError
+from riverbend.query.impossible_filters import refuse_impossible_filters
+from tests.data.samples import SCHEMA
+from tests.query.harness import make_statistic
+
+ROWS = """(SELECT *, diagnosis_code AS code, if(age < 18, 'child', 'adult') AS age_group
+    FROM visits) a"""
+SUBQUERY = "FROM visits b WHERE b.patient_id = a.patient_id"
+PLACEMENTS = [
+    "SELECT count(*) FROM {} WHERE {}",
+    "SELECT count_if({1}), count(*) FROM {0}",
+    "SELECT count_if(x) FROM (SELECT bool_or({1}) AS x FROM {0} GROUP BY patient_id)",
+]
+
+
+def check_sql(sql):
+    parameters = {"p": {"type": "text", "values": ["all", "adult"]}} if "$p" in sql else {}
+    refuse_impossible_filters(make_statistic(sql, parameters=parameters), [SCHEMA])
+
+
+@pytest.mark.parametrize("template", PLACEMENTS)
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "age_group = 'Adult'",
+        "age_group IN ('Adult', 'Child') AND age > 3",
+        "upper(age_group) LIKE 'ad%'",
+        "dayname(admit_date) = 'monday'",
+        "monthname(admit_date) = 'Jan'",
+        "strftime(admit_date, '%Y-%m') = '2020-1'",
+        "code LIKE 'E11%' AND code LIKE 'I10%'",
+        "(code LIKE 'E10%' OR code LIKE 'E11%') AND code IN ('I10', 'I11.0')",
+        "sex = 'F' AND sex = 'M'",
+        "code NOT IN ('I10', NULL)",
+    ],
+)
+def test_a_condition_that_no_text_passes_is_refused(template, condition):
+    with pytest.raises(InvalidRequestError, match=r"no text can pass|is never true"):
+        check_sql(template.format(ROWS, condition))
+
+
+@pytest.mark.parametrize("template", PLACEMENTS)
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "age_group IN ('adult', 'senior')",
+        "age_group <> 'senior' AND age_group NOT LIKE 'x%'",
+        "age_group ILIKE 'Adult'",
+        "age_group = 'senior' OR age > 80",
+        "age_group >= 'b' AND age_group < 'd'",
+        "$p = 'all' OR age_group = $p",
+        "dayname(admit_date) IN ('Saturday', 'Sunday')",
+        "strftime(admit_date, '%Y-%m') BETWEEN '2020' AND '2021'",
+        "strftime(admit_date, '%Y-%m-%d') LIKE '2020-01%'",
+        "admit_date::TEXT LIKE '2020-%' AND age::TEXT LIKE '_5'",
+        "sex || '/' || age_group = 'F/adult'",
+        "coalesce(procedure_code, 'none') = '99213'",
+        "code LIKE 'E1%' AND code LIKE '%.9' AND contains(code, '1.')",
+        "code LIKE 'E11%' AND strpos(code, 'I10') = 0",
+        "code BETWEEN 'E10' AND 'E14.9' AND regexp_matches(code, '^E11')",
+        "code IN ('I10', NULL)",
+        "'I10' IN (code, procedure_code) AND code = 'E11.9'",
+        f"code LIKE 'E11%' AND EXISTS ({SUBQUERY} AND b.diagnosis_code LIKE 'I10%')",
+        f"NOT EXISTS ({SUBQUERY} AND b.sex = 'F' AND b.sex = 'M')",
+    ],
+)
+def test_a_condition_that_a_text_passes_is_accepted(template, condition):
+    check_sql(template.format(ROWS, condition))
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"""SELECT count(*) FROM (SELECT age_group AS label FROM {ROWS} UNION ALL
+            SELECT if(sex = 'F', 'female', 'male') FROM visits) WHERE label = 'adult'""",
+        f"SELECT count_if(sex = 'M'), count_if(sex = 'F') FROM {ROWS} WHERE sex = 'F'",
+        f"""WITH rows AS (FROM {ROWS}) SELECT count(*) FROM rows x JOIN rows y USING (patient_id)
+            WHERE x.age_group = 'child' AND y.age_group = 'adult'""",
+        f"""SELECT count(*) FROM (SELECT lag(code) OVER (PARTITION BY patient_id
+            ORDER BY admit_date) AS previous, code FROM {ROWS})
+            WHERE code LIKE 'E11%' AND previous LIKE 'I10%'""",
+        f"""SELECT count(*) FROM (SELECT lag(age_group, 1, 'none') OVER (PARTITION BY patient_id
+            ORDER BY admit_date) AS previous FROM {ROWS}) WHERE previous = 'none'""",
+        f"""SELECT count(*) FROM (SELECT min(age_group) AS low, max(age_group) AS high FROM {ROWS}
+            GROUP BY patient_id) WHERE low = 'adult' AND high = 'child'""",
+        """SELECT count(*) FROM (SELECT sex, lag(sex) OVER (PARTITION BY patient_id
+            ORDER BY admit_date) AS previous FROM visits QUALIFY sex = 'F') WHERE previous = 'M'""",
+    ],
+)
+def test_tests_of_different_rows_are_independent(sql):
+    check_sql(sql)
