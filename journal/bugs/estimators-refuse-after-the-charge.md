@@ -1,4 +1,4 @@
-# Estimators refused only after the charge, and refused valid limits and bins
+# Estimators refused only after the charge, and refused valid limits and bins (partly open)
 
 Independent model testers found both. `age BETWEEN 1 AND 110` and `CASE WHEN days <= 30 ... WHEN days >= 31` lose no patient, but a survival estimate refused them once the run was paid.
 No command gave any estimator's refusal beforehand.
@@ -7,7 +7,7 @@ No command gave any estimator's refusal beforehand.
 
 **Fix.** The author's client binds the SQL with every dataset's schema, and records in the request the suspect tests that drop no later time and the `CASE`s that cover every
 time (`inference/redundant_tests.py`). A dry run has what estimators read, so each refuses it as it would refuse the result. `request check` calls `estimate_survival` on zeros for a table
-with two counts of patients by a difference, and states its refusal.
+with two counts of patients by a difference, and states its refusal. `request submit` prints it too.
 
 | Rejected | Reason |
 |---|---|
@@ -18,5 +18,8 @@ with two counts of patients by a difference, and states its refusal.
 **Cost.** A researcher who uses neither the check nor a dry run still learns of a refusal after the charge. A request of an earlier release has no proofs, so its valid upper limits
 stay refused. The proofs are those of the schemas at the submission.
 
-**Tests.** `test_a_refusal_of_a_life_table_is_known_before_any_charge`, `test_lower_limit_is_accepted_in_any_spelling` and `test_exhaustive_case_needs_no_else` in
+**Why the rest stays open.** Two researchers submit the same file, with `HAVING count(*) > 9`. One only reads the table, which is right and documented. The other later passes it to `estimate_proportion`.
+Until the charge, every message of both is the same. So a rule refuses both or neither, and refusing the first is a false refusal. The second loses no result: her table stays readable, and only a biased estimate is withheld.
+
+**Tests.** `test_the_refusal_of_a_proportion_is_known_without_a_dry_run` is the expected failure. The others are `test_a_refusal_of_a_life_table_is_known_before_any_charge`, `test_lower_limit_is_accepted_in_any_spelling` and `test_exhaustive_case_needs_no_else` in
 `tests/inference/test_estimator_inputs.py`.

@@ -1,4 +1,4 @@
-# A survival curve missed a limit that SQL sets through other rows
+# A survival curve missed a limit that SQL sets through other rows (partly open)
 
 An independent model tester found three forms: `NOT EXISTS` of a later visit, `HAVING max(x)` beside `arg_min(x, ...)`, and an inner join with the events of a window. Each drops the patients with a
 later time, and the estimate had no notice.
@@ -31,7 +31,9 @@ Two more were not valid SQL in the first run. The analysis also ran on every num
 
 **Cost.** A submission with two counts by a number binds its SQL once more. The median check of the table's requests rose from 0.03 to 0.07 s.
 
-**Limits.** A request of a release before 0.5 has no record, so its limit stays unnoticed until it is resubmitted. A condition that drops only some of the later patients, such as no later
+**Limits.** A request of a release before 0.5 has no record, so the estimator binds its SQL with the shipped schemas. If it reads a column that none of them has, the limit stays unnoticed.
+Fetching the datasets' schemas would make the verdict depend on the hub, without which a stored result must be readable. The shipped ranges prove no upper limit redundant, since a hospital's can be wider.
+A condition that drops only some of the later patients, such as no later
 cancer diagnosis, is a choice of cohort, as [before](life-table-filter-on-a-copy.md). So is a limit on the rows of another table than the time's.
 
-**Tests.** `tests/inference/test_limited_keys.py`, whose expected failure is the earlier request.
+**Tests.** `tests/inference/test_limited_keys.py`, whose expected failure is the earlier request with its own column.

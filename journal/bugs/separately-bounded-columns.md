@@ -2,15 +2,37 @@
 
 An independent model tester confirmed this known issue. Each patient has 3 inpatient stays among 30 visits, and the bound is 3. Both columns are 3,000.
 
-**Cause.** Each aggregate keeps its own rows. The stays are exact, and the visits are cut off; the result says so, and their interval is open above.
+**Cause.** Each aggregate keeps its own rows. The stays are exact, and the visits are cut off. The result says so, and their interval is open above, so the quotients that the two intervals allow reach from 0 to 1.
 
-**Why it is open.** Give each of 1,000 patients 3 stays, and either 27 or 297 other visits. Both columns and the count of cut-off patients are the same, for true
-quotients of 0.1 and 0.01. Any fixed set of bounded sums has such a pair of datasets, and one patient with very many rows changes the quotient while
-differential privacy hides her. That holds for any row bound below the patients' rows; a second tester confirmed it, and noted that a bound of `patient_row_limit` is unbiased, with far more noise. So no point estimate is right in general. The most that can be done is a notice and an interval that is open above, and the result has both
-when it detects the cut-off. Refusing two counts of one `SELECT` would refuse ordinary tables, whose reader may never divide them. An independent model tester gave this argument.
+## Attempts
 
-**Wrong guesses.** The first argument was that no release under this bound makes both the first column and the quotient right. That tester refuted it: on these data,
-`count_if(x)` and `avg(x::INT)` give 3,000 and 0.106. That is an extrapolation, which holds only if all patients are alike. With 500 patients of 3 stays and 500 of
-57 other visits it gives 0.5 for 0.05, and so does a ratio that the SQL computes from shared rows.
+**One sample for two counts if one filter implies the other,** as a versioned rule. The table has the errors without noise, on 300,000 synthetic visits with seed 0.
 
-**Test.** The expected failure `test_ratio_of_separate_counts_is_unbiased[columns]` in `tests/aggregator/test_result_claims.py`.
+| Numerator | Bound | Count, separate | Count, shared | Quotient, separate | Quotient, shared |
+|---|--:|--:|--:|--:|--:|
+| Inpatient visits | 3 | -22% | -74% | +196% | -2% |
+| | 10 | -4% | -43% | +68% | -1% |
+| Deaths | 3 | 0% | -43% | +279% | +117% |
+| | 10 | 0% | -15% | +74% | +47% |
+
+It was rejected. It makes an exact column wrong for every reader, and leaves the quotient wrong wherever the events do not grow with a patient's rows. SQL that divides the two gets this rule already.
+
+**A refusal of such a pair, unless the request chooses its samples,** as a model's review proposed. That test holds for 4 of the 76 shipped statistics without a model, two of them examples. It was rejected,
+since it refuses documented SQL, and both choices are the columns of the table above. It would also miss two requests with one count each.
+
+## Why no fix exists
+
+1. **Within the row bound.** Take any rule that computes its totals from at most 3 rows of a patient for each aggregate, and counts the patients who have more. Give 500 patients 3 stays each, and 500 others
+   either 57 or 597 equal outpatient visits. Whichever rows the rule keeps, every total and count is the same for both datasets, and so is the distribution of the result. The true quotients are 0.05 and 0.005,
+   so no result is within a factor of 3 of both.
+2. **With any private release.** Let D have 1,000 patients with 3 stays each and no other visit. Let D' add two patients with 13,500 outpatient visits each, which the default schema admits. The true quotients are 1.0
+   and 0.1. Let S be the results that give a quotient below 0.5, give none, or have a notice. A right result for D' is in S, and one for D is not. With Laplace noise, differential privacy gives P(S | D) >= P(S | D') / exp(2 epsilon).
+   At epsilon 0.1, a release that is right for D' in 95% of the runs is wrong, withheld or called biased for D in 77%. A refusal of the SQL is in S for both.
+
+The first argument covers many affected patients, for whom the result has its notice and a larger bound is the remedy. The second shows that no other mechanism removes the bias either. A bound of
+`patient_row_limit` is unbiased, and pays with noise that hides both quotients. Independent model testers gave and confirmed an earlier form of the first argument.
+
+**Wrong guess.** An earlier argument was that no release under this bound makes both the first column and the quotient right. On the first data, `count_if(x)` and `avg(x::INT)` give 3,000 and 0.106. That holds
+only if all patients are alike.
+
+**Tests.** In `tests/aggregator/test_result_claims.py`, `test_ratio_of_separate_counts_is_unbiased[columns]` is the expected failure, and `test_a_bounded_release_cannot_tell_two_quotients_apart` has the datasets of the first argument.

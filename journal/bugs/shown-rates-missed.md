@@ -1,4 +1,4 @@
-# Rates and survival points whose denominator noise nearly hid missed their value
+# Rates and survival points whose denominator noise nearly hid missed their value (partly open)
 
 Found by an independent model tester of numbers. Of 400 runs on 4,000 patients, 28 showed a standardized rate, and 10 of those intervals contained the pooled rate.
 
@@ -18,4 +18,19 @@ differences. It lowers the lower limit of survival. The same estimates are shown
 **Cost.** A rate whose person-time is under 3.2 deviations of its noise has an infinite upper limit. The estimate itself keeps its bias.
 The rule assumes normal noise, and allows for no divisor that passes in under 1% of the runs.
 
-**Test.** `tests/inference/test_selected_divisors.py`.
+**Open.** A shown estimate is too low if its divisor is under 3 deviations of its noise. Two estimates of the divisor that are conditional on passing were tried, each with a floor of half a deviation.
+The table has the mean of the shown rates as a multiple of the true one, and in parentheses their root mean square error, in 400,000 draws of 12 hospitals' Laplace noise on the divisor.
+
+| True divisor, in deviations | Shown | Now | Median-unbiased divisor | Maximum likelihood |
+|--:|--:|--:|--:|--:|
+| 1 | 16% | 0.41 (0.59) | 1.20 (0.77) | 1.35 (0.81) |
+| 2 | 52% | 0.76 (0.29) | 1.81 (1.64) | 2.08 (1.84) |
+| 3 | 86% | 0.97 (0.23) | 1.69 (1.77) | 1.92 (2.06) |
+| 5 | 100% | 1.04 (0.24) | 1.09 (0.59) | 1.11 (0.70) |
+
+Both were rejected, since they raise the error in every row, and bias the cohorts that have no bias now. A threshold of 4 deviations only moves the band: a divisor of 3 is then shown in 15% of the runs, with 0.67.
+
+No estimate of a rate is unbiased for all sizes. As the true divisor goes to 0 with a fixed number of events, the true rate grows without limit. The distribution of the release changes by at most a bounded factor
+meanwhile, since the noise is Laplace. So the mean of any shown estimate stays bounded, or is infinite for every size.
+
+**Tests.** `tests/inference/test_selected_divisors.py`, which has an expected failure for the bias.

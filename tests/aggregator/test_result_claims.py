@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from riverbend.aggregator.combine import combine_partials
 from riverbend.aggregator.cutoffs import combine_cutoff_counts, list_cutoff_notices
+from riverbend.engine.reference.executor import prepare_statistic
 from tests.aggregator.simulation import simulate_partials
 from tests.aggregator.test_noised_selection import EPSILON, compile_release
 from tests.query.harness import NOISELESS_EPSILON, compile_sql
@@ -89,3 +90,15 @@ def test_ratio_of_separate_counts_is_unbiased(tmp_path, sql):
     snapshot = write_patients([[{"discharge_status": "died"}] * 3 + [{}] * 27] * 1_000, tmp_path)
     (row,) = run_statistic(snapshot, sql, 3)[0].rows
     assert row["x"] / row["divisor"] == pytest.approx(0.1, abs=0.015)
+
+
+@pytest.mark.parametrize("columns", ["count_if({}), count(*)", "count_if({}) / count(*)"])
+def test_a_bounded_release_cannot_tell_two_quotients_apart(tmp_path, columns):
+    """The true quotients are 0.05 and 0.005, whether the counts share a sample or not."""
+    plan, totals = compile_sql(f"SELECT {columns.format(DIED)} FROM visits", 3), []
+    for visit_count in (57, 597):
+        patients = [[{"discharge_status": "died"}] * 3, [{}] * visit_count] * 5
+        snapshot = write_patients(patients, tmp_path / str(visit_count))
+        totals.append(prepare_statistic(plan, snapshot).execute({}).tolist())
+    assert totals[0] == totals[1]
+    assert sorted(totals[0])[-2:] == [15, 30]

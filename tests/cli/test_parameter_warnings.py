@@ -3,12 +3,14 @@
 import asyncio
 
 import aiohttp
+import msgspec
 import pytest
 import yarl
 
 from riverbend import InvalidRequestError
 from riverbend.console.server import serve_console
 from tests.console.studies import approve_study, submit_study
+from tests.inference.life_tables import FOLLOW_UPS, LIMITS, build_request_source
 
 WARNING = "diagnosis_code never starts with 'I214'. Import writes 'I21.4'."
 
@@ -68,3 +70,11 @@ def test_the_console_refuses_such_a_run(cluster, request_id):
             page = asyncio.run(post_form(**fields))
             assert "No run was started" in page and "matches no value in the schema" in page
         assert rika.get_request(request_id).run_count == 0
+
+
+def test_request_submit_states_that_a_life_table_would_be_refused(cli, cluster, tmp_path):
+    source = build_request_source(FOLLOW_UPS["last visit"], LIMITS[0])
+    path = tmp_path / "survival.toml"
+    path.write_bytes(msgspec.toml.encode(source | {"datasets": cluster.datasets}))
+    output = cli.run("request", "submit", path, "--profile", cluster.get_profile_path("rika"))
+    assert "A survival estimate over t would be refused" in " ".join(output.stderr.split())

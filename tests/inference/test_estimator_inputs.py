@@ -614,6 +614,14 @@ def test_a_refusal_of_a_life_table_is_known_before_any_charge(sql, keys, message
         inference.estimate_survival(dry_run_draft(draft, SCHEMA, row_count=2_000), "t", "d", "n")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a request names no estimator")
+def test_the_refusal_of_a_proportion_is_known_without_a_dry_run():
+    draft = load_draft(f"{PATIENTS} {CELLS} HAVING n > 9", {})
+    with pytest.raises(InvalidRequestError, match="by their noised values"):
+        inference.estimate_proportion(dry_run_draft(draft, SCHEMA, row_count=2_000), "d", "n")
+    assert any("noised values" in warning for warning in check_draft(draft, SCHEMA).warnings)
+
+
 def test_a_complete_life_table_passes_the_check_and_the_dry_run():
     sql = select_rows(f"{DATES} WHERE last - first < 36500", YEARS)
     draft = load_draft(sql.replace("(died)", "(died AND last - first < 2190)"), DECLARED_TIMES)

@@ -5,6 +5,7 @@ import types
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from riverbend import InvalidRequestError, inference
 from riverbend.aggregator.totals import add_partials
@@ -99,9 +100,26 @@ def test_a_chain_of_ctes_is_evaluated_once():
     assert list_limited_keys(draft.statistic, release, [SCHEMA]) == ("t",)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it records no limited keys")
-def test_an_earlier_request_with_a_limit_through_other_rows_is_refused():
-    result = create_result(FOLLOW_UPS["last visit"], LIMITS[0])
-    result.request = msgspec.structs.replace(result.request, limited_keys=msgspec.UNSET)
-    with pytest.raises(InvalidRequestError):
+def create_earlier_result(ctes, clause, schema=SCHEMA):
+    result = create_result(ctes, clause, schema)
+    statistic = replace(result.request.draft.statistic, version=4)
+    draft = replace(result.request.draft, statistic=statistic)
+    result.request = replace(result.request, draft=draft, limited_keys=msgspec.UNSET)
+    return result
+
+
+OWN_COLUMN = pytest.param(
+    "years_of_age",
+    marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it has no schema"),
+)
+
+
+@pytest.mark.parametrize("name", ["age", OWN_COLUMN])
+def test_an_earlier_request_with_a_limit_through_other_rows_is_refused(name):
+    columns = tuple(replace(c, name=name) if c.name == "age" else c for c in SCHEMA.columns)
+    ctes = FOLLOW_UPS["index visit"].replace("age >= 18", f"{name} >= 18")
+    schema = replace(SCHEMA, columns=columns, indexes=(), tie_order=())
+    assert inference.estimate_survival(create_earlier_result(ctes, "", schema), "t", "d", "n").rows
+    result = create_earlier_result(ctes, LIMITS[0], schema)
+    with pytest.raises(InvalidRequestError, match="condition on other rows"):
         inference.estimate_survival(result, "t", "d", "n")

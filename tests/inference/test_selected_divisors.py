@@ -33,6 +33,18 @@ ESTIMATORS = {
 }
 
 
+def draw_shown_intervals(name, deviation_count, hospital_count):
+    random, size, intervals = np.random.default_rng(0), deviation_count * DEVIATION, []
+    scale = DEVIATION / math.sqrt(2 * hospital_count)
+    while len(intervals) < 400:
+        noises = random.laplace(0, scale, (2, hospital_count)).sum(1)
+        events = Noised(random.binomial(size, SHARE) + noises[0] / 50, (DEVIATION / 50) ** 2)
+        interval = ESTIMATORS[name](events, Noised(size + noises[1], DEVIATION**2))
+        if not math.isnan(interval[0]):
+            intervals.append(interval)
+    return intervals
+
+
 @pytest.mark.parametrize("hospital_count", [3, 12])
 @pytest.mark.parametrize(
     ("name", "deviation_count"),
@@ -42,15 +54,20 @@ ESTIMATORS = {
     ],
 )
 def test_shown_intervals_cover(name, deviation_count, hospital_count):
-    random, size, intervals = np.random.default_rng(0), deviation_count * DEVIATION, []
-    scale = DEVIATION / math.sqrt(2 * hospital_count)
-    while len(intervals) < 400:
-        noises = random.laplace(0, scale, (2, hospital_count)).sum(1)
-        events = Noised(random.binomial(size, SHARE) + noises[0] / 50, (DEVIATION / 50) ** 2)
-        estimate, low, high = ESTIMATORS[name](events, Noised(size + noises[1], DEVIATION**2))
-        if not math.isnan(estimate):
-            intervals.append((low, high))
-    assert np.mean([low <= SHARE <= high for low, high in intervals]) >= 0.9
+    intervals = draw_shown_intervals(name, deviation_count, hospital_count)
+    assert np.mean([low <= SHARE <= high for _, low, high in intervals]) >= 0.9
+
+
+NEAR_NOISE = pytest.param(
+    2, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="noise has inflated it")
+)
+
+
+@pytest.mark.parametrize("name", ESTIMATORS)
+@pytest.mark.parametrize("deviation_count", [NEAR_NOISE, 8])
+def test_shown_estimates_have_no_bias(name, deviation_count):
+    estimates = [item[0] for item in draw_shown_intervals(name, deviation_count, 12)]
+    assert np.mean(estimates) == pytest.approx(SHARE, rel=0.05)
 
 
 def test_divisor_far_above_its_threshold_has_the_ordinary_limit():

@@ -23,3 +23,13 @@ def print_sql_warnings(
     for warning in dict.fromkeys(warnings):
         print_note(f"Warning: {warning}")
     return bool(warnings)
+
+
+def print_life_table_warnings(client: "Client", request: "Request") -> None:
+    """Print why a survival estimate would refuse the results of request."""
+    from riverbend.client.estimator_checks import list_life_table_warnings
+
+    schemas = [dataset.schema for dataset in client.list_datasets(request.datasets)]
+    document = request.document
+    for warning in list_life_table_warnings(document.draft, document.release, schemas):
+        print_note(f"Warning: {warning}")

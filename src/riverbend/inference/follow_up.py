@@ -15,6 +15,7 @@ from riverbend.inference.cells import (
     split_cells,
     sum_column,
 )
+from riverbend.inference.limited_keys import read_limited_keys
 from riverbend.inference.lineage import Origin, get_source, list_measures, trace_scanned_names
 from riverbend.inference.time_filters import TimeTrace, format_test
 from riverbend.protocol.documents import RequestDocument
@@ -91,7 +92,7 @@ def _check_patient_rows(request: RequestDocument, name: str, total_names: set[st
     """Refuse SQL in which patients reach no cell because of their value of the key `name`."""
     trace = TimeTrace(parse_sql(request.draft.statistic.sql), name, request.redundant_tests or ())
     item = next(trace.list_time_filters(total_names), None)
-    if item or name in (request.limited_keys or ()):
+    if item or name in read_limited_keys(request):
         test = f"`{format_test(*item)}`" if item else "a join, subquery or condition on other rows"
         raise InvalidRequestError(
             f"{test} in sql drops any patient with a later time, which biases survival. Put "

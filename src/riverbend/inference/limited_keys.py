@@ -9,7 +9,7 @@ A result has no schema to bind with, so the author's client records these keys i
 import contextlib
 import itertools
 import math
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from fractions import Fraction
 from typing import NamedTuple
 
@@ -36,9 +36,11 @@ from riverbend.model.expressions import (
 )
 from riverbend.model.relations import Scan
 from riverbend.model.release import CellTable, ReleaseSpec
-from riverbend.model.schema import Schema
-from riverbend.model.statistic import Statistic
+from riverbend.model.schema import SCHEMA_DIRECTORY, Schema, load_schema
+from riverbend.model.statistic import STATISTIC_VERSION, Statistic
+from riverbend.protocol.documents import RequestDocument
 from riverbend.query import builders as build
+from riverbend.query import limits
 from riverbend.query.analysis.domains import Domain
 from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.compiler import bind_statistic
@@ -70,7 +72,20 @@ def list_limited_keys(
     return tuple(sorted({name for item in set(schemas) for name in _find_keys(statistic, item)}))
 
 
+def read_limited_keys(request: RequestDocument) -> Collection[str]:
+    """Return the recorded keys or, for an earlier request, those with the shipped schemas."""
+    if (statistic := request.draft.statistic).version == STATISTIC_VERSION:
+        return request.limited_keys or ()
+    names: list[str] = []
+    for path in SCHEMA_DIRECTORY.glob("*.toml"):
+        # The SQL reads another schema's tables or columns.
+        with contextlib.suppress(InvalidRequestError):
+            names += list_limited_keys(statistic, request.release, [load_schema(path)])
+    return names
+
+
 def _find_keys(statistic: Statistic, schema: Schema) -> Iterator[str]:
+    limits.raise_recursion_limit()
     _, compilation, _ = bind_statistic(statistic, parse_sql(statistic.sql), schema)
     terms, parameters = PatientTerms(compilation), compilation.declarations.parameter_domains
     for _, aggregation in compilation.aggregations.values():
