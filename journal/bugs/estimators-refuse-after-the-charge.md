@@ -16,7 +16,7 @@ with two counts of patients by a difference, and states its refusal. `request su
 | Putting the proofs in the release | Hospitals with different ranges in their schemas would derive different releases. |
 
 **Cost.** A researcher who uses neither the check nor a dry run still learns of a refusal after the charge. A request of an earlier release has no proofs, so its valid upper limits
-stay refused. The proofs are those of the schemas at the submission.
+stay refused. Taking its proofs from the shipped schemas would accept a biased table from a hospital with a wider range. The proofs are those of the schemas at the submission.
 
 **Why the rest stays open.** Two researchers submit the same file, with `HAVING count(*) > 9`. One only reads the table, which is right and documented. The other later passes it to `estimate_proportion`.
 Until the charge, every message of both is the same. So a rule refuses both or neither, and refusing the first is a false refusal. The second loses no result: her table stays readable, and only a biased estimate is withheld.
