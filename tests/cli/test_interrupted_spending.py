@@ -18,7 +18,7 @@ from riverbend.protocol import hub_calls
 from riverbend.protocol.documents import compute_run_id
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.errors import OverloadedError, UnavailableError
-from tests.console.studies import approve_study, submit_study
+from tests.console.studies import approve_study, interrupt_fit, stop_groups, submit_study
 from tests.deploy.waiting import wait_until
 
 DATASET = "hospital-01/visits"
@@ -336,3 +336,16 @@ def test_refresh_refuses_a_request_that_is_no_catalog(cli, cluster, rika):
         3, "catalog", "refresh", request.id, "--profile", profile
     )
     assert rika.get_request(request.id).run_count == 0
+
+
+def test_repetition_retries_a_round_that_every_hospital_missed(cluster, rika):
+    request = approve_request(cluster, **LOGISTIC)
+    interrupt_fit(rika, request, 1)
+    with stop_groups(cluster, "hospital-01"):
+        interrupt_fit(rika, request, 2, deadline_seconds=1)
+    stopped = rika.get_fit(rika.list_runs(request_id=request.id)[0].id)
+    assert not stopped.contributors
+    fit = rika.fit_model(request.id)
+    assert fit.id == stopped.id and fit.is_converged
+    assert get_charge(cluster, request) == request.epsilon
+    assert not stopped.is_finished and "continue it" in stopped.failure

@@ -11,6 +11,7 @@ from riverbend.client.result import (
     list_charge_notices,
     sum_charges,
 )
+from riverbend.client.retries import list_missed_datasets
 from riverbend.inference.coefficients import exponentiate_coefficients, tabulate_coefficients
 from riverbend.inference.regression import ModelEstimate, estimate_model
 from riverbend.inference.rounds import Round, build_round, list_noise_variances
@@ -26,7 +27,7 @@ if TYPE_CHECKING:
     from matplotlib.figure import Figure
 
 
-_OBJECT_NAMES = ("request", "table", "effects", "_charge_notices")
+_OBJECT_NAMES = ("request", "table", "effects", "_charge_notices", "_lacks_retry")
 
 
 class _RoundResult(NamedTuple):
@@ -118,9 +119,10 @@ class Fit:
         cutoff_notices = list(
             dict.fromkeys(text for r in last_results for text in r.cutoff_notices)
         )
-        if not self.contributors:
+        self._lacks_retry = len(last_results) == 1 and bool(list_missed_datasets(last))
+        if not (self.contributors or self._lacks_retry):
             estimate = ModelEstimate({}, f"no hospital contributed to round {len(rounds)}")
-        elif len(rounds) < design.model.round_count:
+        elif not self.contributors or len(rounds) < design.model.round_count:
             failure = (
                 f"the fit stopped after round {len(rounds)}; continue it with its id {self.id}"
             )
@@ -151,9 +153,9 @@ class Fit:
 
     @property
     def is_finished(self) -> bool:
-        """Whether no further round can follow."""
+        """Whether no further round or retry can follow."""
         round_count = build_design(self.request.draft.statistic).model.round_count
-        return not self.contributors or len(self.run_ids) == round_count
+        return not self._lacks_retry and (not self.contributors or len(self.run_ids) == round_count)
 
     def to_dict(self) -> dict[str, object]:
         """Return the attributes that are plain values, and the notices."""

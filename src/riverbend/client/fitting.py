@@ -21,6 +21,7 @@ from riverbend.client.margin_steps import (
 from riverbend.client.repetition import advise_repetition
 from riverbend.client.researcher import ResearcherClient, list_publication_ids
 from riverbend.client.result import Result
+from riverbend.client.retries import list_missed_datasets
 from riverbend.model.design import FIT_ID, FIT_ROUND, build_design, split_epsilon
 from riverbend.model.epsilon import to_decimal
 from riverbend.model.request_file import parse_dataset_names
@@ -34,7 +35,6 @@ from riverbend.protocol.documents import (
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.fits import format_round_key, get_round_number, is_counted_run
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES, GetRunStatus, RunRow
-from riverbend.protocol.reservations import RETRIED_REASONS
 from riverbend.system.errors import ConflictError, InvalidRequestError, NotFoundError
 from riverbend.system.text import quote_value
 
@@ -60,14 +60,6 @@ class _Question(NamedTuple):
         """Tell whether run has these parameters and datasets."""
         has_values = all(run.parameters.get(name) == item for name, item in self.parameters.items())
         return has_values and list(run.datasets) == self.datasets
-
-
-def _list_missed_datasets(result: Result) -> list[str]:
-    """Return the datasets that have paid for earlier rounds, and may answer a retry of this one."""
-    if is_counted_run(result.run.parameters):
-        return []
-    reasons = result.excluded
-    return [name for name in result.run.datasets if reasons.get(get_owner(name)) in RETRIED_REASONS]
 
 
 class FittingClient(ResearcherClient):
@@ -202,7 +194,7 @@ class FittingClient(ResearcherClient):
                 break
             results.append(result := await self.wait_for_result(item.id))
             key = format_round_key(run.parameters[FIT_ID], number, is_retry=True)
-            if _list_missed_datasets(result) and await self.is_key_used(run.request_id, key):
+            if list_missed_datasets(result) and await self.is_key_used(run.request_id, key):
                 results.append(
                     await self.wait_for_result(compute_run_id(self.name, run.request_id, key))
                 )
@@ -284,13 +276,21 @@ class FittingClient(ResearcherClient):
     ) -> bool:
         """Tell whether the fit whose highest round is row still answers question."""
         if row.state == "failed":
-            return False
+            may_retry = is_open or round_number < question.round_count
+            return may_retry and await self._lacks_retry(await self.wait_for_result(row.id))
         if round_number < question.round_count or row.state not in FINAL_RUN_STATES:
             return True
         if self._has_read(row.id) and not is_open:
             return False
         status = await self.call_hub(GetRunStatus(row.id, omits_partials=True))
         return await self._are_publications_current(list_publication_ids(status))
+
+    async def _lacks_retry(self, result: Result) -> bool:
+        """Tell whether a hospital has missed result's round, and has not been asked again."""
+        parameters = result.run.parameters
+        key = format_round_key(parameters[FIT_ID], get_round_number(parameters), is_retry=True)
+        has_missed = bool(list_missed_datasets(result))
+        return has_missed and not await self.is_key_used(result.run.request_id, key)
 
     def _has_read(self, run_id: str) -> bool:
         record = self._store.load_record(run_id)
@@ -300,7 +300,7 @@ class FittingClient(ResearcherClient):
         self, question: _Question, result: Result, deadline_seconds: float, may_start: bool
     ) -> models.Run | None:
         """Return the second run of a round, for the hospitals that have missed the first."""
-        if not (datasets := _list_missed_datasets(result)):
+        if not (datasets := list_missed_datasets(result)):
             return None
         request_id, parameters = question.request_id, result.run.parameters
         fit_id, number = parameters[FIT_ID], get_round_number(parameters)

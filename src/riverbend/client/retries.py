@@ -1,11 +1,23 @@
-"""The check that a retry of excluded hospitals charges no other hospital."""
+"""Which excluded hospitals a retry asks again, and whether it charges only those."""
 
 from collections.abc import Iterable, Mapping, Sequence
 
 from riverbend.client.models import Run
+from riverbend.client.result import Result
 from riverbend.model.request_file import RequestDraft, parse_dataset_names
 from riverbend.model.statistic import encode_parameters
+from riverbend.protocol.documents import get_owner
+from riverbend.protocol.fits import is_counted_run
+from riverbend.protocol.reservations import RETRIED_REASONS
 from riverbend.system.errors import InvalidRequestError
+
+
+def list_missed_datasets(result: Result) -> list[str]:
+    """Return the datasets that have paid for earlier rounds, and may answer a retry of this one."""
+    if is_counted_run(result.run.parameters):
+        return []
+    reasons = result.excluded
+    return [name for name in result.run.datasets if reasons.get(get_owner(name)) in RETRIED_REASONS]
 
 
 def refuse_unequal_retry(
