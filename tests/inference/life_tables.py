@@ -186,6 +186,8 @@ OTHER_CRITERIA = [
     (_NEXT_VISIT, "WHERE days > 30"),
     (FOLLOW_UPS["event or last visit"], "WHERE NOT died"),
     (_STAYS.format("min(length_of_stay) < 30"), ""),
+    (_STAYS.format("sum(CASE WHEN length_of_stay < 3 THEN 1 ELSE 0 END) > 0"), ""),
+    (_STAYS.format("avg((length_of_stay < 3)::INT) > 0"), ""),
     (_STAYS.format("max(length_of_stay) > 1 AND max(length_of_stay) <= 365"), ""),
     (_STAYS.format("max(length_of_stay) FILTER (age < 18) < 30"), ""),
     (_ORIGIN, ""),

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from sqlglot import exp
 
 from riverbend.inference.case_coverage import is_exhaustive
-from riverbend.inference.sql_sources import resolve_column
+from riverbend.inference.sql_sources import is_aggregate, resolve_column
 from riverbend.query.render.evaluation import execute_query
 from riverbend.query.syntax.parsing import get_function_name, unwrap_parentheses
 from riverbend.system.errors import InvalidRequestError
@@ -29,7 +29,8 @@ def list_flag_conditions(
     operand, flag = test, None
     while flag is None:
         operands = [item for item in operand.iter_expressions() if item.find(exp.Column)]
-        if len(operands) != 1:
+        # A test of a sum or a count of flags is no test of each row's flag.
+        if len(operands) != 1 or is_aggregate(operand):
             return None
         operand, value = operands[0], _resolve_value(operands[0], has_outer_joins)
         if _list_branches(value) or get_function_name(value) in ("min", "max"):

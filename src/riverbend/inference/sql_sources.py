@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from sqlglot import exp
 
+from riverbend.query.binder.aggregate_calls import AGGREGATE_NAMES
 from riverbend.query.syntax.parsing import get_function_name, unwrap_parentheses
 
 
@@ -152,6 +153,11 @@ def list_conjuncts(test: exp.Expr) -> list[exp.Expr]:
     if not isinstance(test, exp.And):
         return [test]
     return [*list_conjuncts(test.this), *list_conjuncts(test.expression)]
+
+
+def is_aggregate(node: exp.Expr) -> bool:
+    """Return whether node computes one value from several rows."""
+    return isinstance(node, exp.Filter | exp.Window) or get_function_name(node) in AGGREGATE_NAMES
 
 
 def list_own_nodes(test: exp.Expr) -> list[exp.Expr]:

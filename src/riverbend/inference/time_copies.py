@@ -10,6 +10,7 @@ from sqlglot import exp
 
 from riverbend.inference.sql_sources import (
     find_cte,
+    is_aggregate,
     is_constant_table,
     list_conjuncts,
     list_own_nodes,
@@ -19,8 +20,7 @@ from riverbend.inference.sql_sources import (
     resolve_column,
     split_test,
 )
-from riverbend.query.binder.aggregate_calls import AGGREGATE_NAMES
-from riverbend.query.syntax.parsing import get_function_name, unwrap_parentheses
+from riverbend.query.syntax.parsing import unwrap_parentheses
 
 
 def list_selecting_tests(roots: Iterable[exp.Expr]) -> Iterator[tuple[exp.Expr, bool]]:
@@ -64,10 +64,6 @@ def _is_link(test: exp.Expr) -> bool:
     sides = test.this, test.args.get("expression")
     is_equality = isinstance(test, exp.EQ) and all(isinstance(s, exp.Column) for s in sides)
     return is_equality and test.this.name.lower() == test.expression.name.lower()
-
-
-def _is_aggregate(node: exp.Expr) -> bool:
-    return isinstance(node, exp.Filter | exp.Window) or get_function_name(node) in AGGREGATE_NAMES
 
 
 def _list_table_names(select: exp.Expr | None, qualifier: str = "") -> frozenset[str]:
@@ -122,12 +118,12 @@ class ValueNumbers:
                 return self.number_value(parts[0])
         elif isinstance(node, exp.Query):
             match list_selects(node):
-                case [(exp.Select(expressions=[item]), _)] if any(map(_is_aggregate, item.walk())):
+                case [(exp.Select(expressions=[item]), _)] if any(map(is_aggregate, item.walk())):
                     return self.number_value(item.unalias())
                 case [(exp.Select(expressions=[exp.Column() as item]), _)] if resolve_column(item):
                     return self.number_value(item)
             return self._register_value(node.sql(), frozenset())
-        elif _is_aggregate(node):
+        elif is_aggregate(node):
             return self._register_value(self._describe_aggregate(node), frozenset())
         else:
             parts = list(node.iter_expressions())
