@@ -4,7 +4,6 @@ import contextlib
 from unittest import mock
 
 import numpy as np
-from msgspec.structs import replace
 
 from riverbend.storage import layout, segment
 from riverbend.storage.column_arrays import build_column_arrays
@@ -41,15 +40,9 @@ def build_earlier_arrays(column, codes):
 
 @contextlib.contextmanager
 def write_earlier_forms():
-    """Make write_snapshot use build_earlier_arrays, and planes for any small dictionary."""
-    plan_column = layout._plan_column
-
-    def plan_earlier_column(name, column, minimum, value_count, dictionary=()):
-        declared_column = replace(column, values=dictionary) if dictionary else column
-        return plan_column(name, declared_column, minimum, value_count, dictionary)
-
+    """Make write_snapshot use build_earlier_arrays, and add no unused text to a dictionary."""
     with (
         mock.patch.object(segment, "build_column_arrays", build_earlier_arrays),
-        mock.patch.object(layout, "_plan_column", plan_earlier_column),
+        mock.patch.object(layout, "_MIN_DICTIONARY_SIZE", 0),
     ):
         yield

@@ -15,17 +15,17 @@ SCHEMA = load_default_schema()
 
 
 def write_column(directory, column, values, **options):
-    """Return the segments of a snapshot in which each of values is one patient's only row."""
+    """Return a snapshot in which each of values is one patient's only row."""
     schema = Schema("visits", "id", (Column("id", "identifier", nullable=False), column))
     value_type = pa.string() if column.type == "text" else pa.int64()
     batch = pa.record_batch({"id": range(len(values)), column.name: pa.array(values, value_type)})
     snapshot_id = write_snapshot([batch], schema, directory, **options)
-    return open_snapshot(directory / snapshot_id).manifest.segments
+    return open_snapshot(directory / snapshot_id)
 
 
 def describe_form(directory, column, values):
     """Return the bit width of each array, by name."""
-    [segment] = write_column(directory, column, values)
+    [segment] = write_column(directory, column, values).manifest.segments
     return {name: array.bit_width for name, array in segment.arrays.items()}
 
 
@@ -53,12 +53,21 @@ def test_no_values_change_the_arrays_of_a_number(tmp_path, maximum, is_nullable)
 @pytest.mark.parametrize("is_nullable", [False, True])
 @pytest.mark.parametrize(
     "text_count",
-    [*range(1, 9), pytest.param(255, marks=mark_uncovered("her text needs 16 bits"))],
+    [*range(1, 9), 255, pytest.param(65_535, marks=mark_uncovered("her text needs 32 bits"))],
 )
 def test_one_more_text_does_not_change_the_arrays_of_a_column(tmp_path, text_count, is_nullable):
     column = Column("value", "text", nullable=is_nullable)
-    texts = [f"A{index % text_count}" for index in range(600)]
+    texts = [f"A{index % text_count}" for index in range(max(text_count, 600))]
     assert describe_form(tmp_path, column, texts) == describe_form(tmp_path, column, [*texts, "B"])
+
+
+def test_text_that_equals_an_unused_dictionary_entry_is_stored_once(tmp_path):
+    column, texts = Column("value", "text", nullable=True), ["A", "~0", "~254", "\u00e9", None]
+    snapshot = write_column(tmp_path, column, texts)
+    snapshot.verify()
+    [batch] = snapshot.read_batches()
+    assert sorted(batch["value"].to_pylist(), key=str) == sorted(texts, key=str)
+    assert snapshot.columns["value"].value_count == 256
 
 
 @mark_uncovered("the segment count has to rise at some row count")
@@ -67,4 +76,4 @@ def test_one_patient_never_adds_a_segment(tmp_path):
     first, second = (
         write_column(tmp_path, column, [0] * count, segment_row_count=100) for count in (100, 101)
     )
-    assert len(first) == len(second)
+    assert len(first.segments) == len(second.segments)

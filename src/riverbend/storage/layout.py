@@ -19,6 +19,8 @@ from riverbend.storage.months import to_months
 # The most values that leave room for the NULL code in 8 and in 16 bits.
 _MAX_MONTH_COUNT = 255
 _MIN_IDENTIFIER_VALUE_COUNT = 65_535
+# The fewest texts whose codes have 16 bits.
+_MIN_DICTIONARY_SIZE = 256
 
 
 @dataclass(frozen=True)
@@ -57,7 +59,7 @@ def _plan_table(
     columns = {}
     for column in schema.columns:
         if column.type == "text":
-            dictionary = tuple(sorted(column.values or distinct_values[column.name]))
+            dictionary = tuple(sorted(column.values or _pad_texts(distinct_values[column.name])))
             columns[column.name] = _plan_column(column.name, column, 0, len(dictionary), dictionary)
         elif column.type != "identifier":
             value_count = column.maximum - column.minimum + 1
@@ -76,6 +78,14 @@ def _plan_table(
     return Layout(schema, columns, tuple(projections))
 
 
+def _pad_texts(texts: Collection[str]) -> set[str]:
+    """Add texts that no row has, so that one patient's text cannot widen a small column's codes."""
+    padded_texts, unused_texts = set(texts), map("~{}".format, itertools.count())
+    while len(padded_texts) < _MIN_DICTIONARY_SIZE:
+        padded_texts.add(next(unused_texts))
+    return padded_texts
+
+
 def list_ranked_identifiers(schema: Schema) -> list[str]:
     """Return the names of the identifier columns other than the privacy unit."""
     return [
@@ -88,9 +98,7 @@ def list_ranked_identifiers(schema: Schema) -> list[str]:
 def _plan_column(
     name: str, column: Column, minimum: int, value_count: int, dictionary: tuple[str, ...] = ()
 ) -> StoredColumn:
-    # One patient's text could add a plane to an open text column, or replace its planes.
-    is_open_text = column.type == "text" and not column.values
-    plane_count = 0 if is_open_text else get_plane_count(value_count, column.nullable)
+    plane_count = get_plane_count(value_count, column.nullable)
     return StoredColumn(
         name=name,
         value_count=value_count,
