@@ -53,7 +53,7 @@ _CORES_PER_GATEWAY = 6
 _HOSPITALS_PER_GATEWAY = 6
 # Of the memory that the nodes' processes leave, their preferred segments may take the first share.
 # Other segments are added only up to the second.
-_MAX_DATA_SHARE, _OPTIONAL_DATA_SHARE = 0.9, 0.76
+_MAX_DATA_SHARE, _OPTIONAL_DATA_SHARE = 0.9, 0.7
 _NODE_BYTES = 200 << 20
 # The real size of a full segment, as a share of its nominal size.
 _REAL_SIZE_SHARE = 0.65
