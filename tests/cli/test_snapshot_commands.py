@@ -78,13 +78,13 @@ def test_a_shrinking_import_needs_allow_shrink_and_its_predecessor_is_listed(
         rika.list_snapshots()
 
 
-def test_an_import_needs_allow_shrink_if_no_replica_has_the_current_rows(
+def test_an_import_is_checked_for_lost_rows_if_no_replica_has_the_current_ones(
     cli, create_cluster, tmp_path
 ):
     cluster = create_cluster(hospital_count=1, total_rows=100)
     names = cluster.get_node_names("hospital-01")
     command = ("dataset", "import", "--profile", cluster.get_profile_path(OPERATOR))
-    for row_count in (1, 150):
+    for row_count in (1, 150, 151):
         (tmp_path / f"{row_count}.csv").write_text(format_csv(generate_records(row_count)))
     cli.read_json(*command, tmp_path / "150.csv")
     cluster.stop(*names)
@@ -92,9 +92,8 @@ def test_an_import_needs_allow_shrink_if_no_replica_has_the_current_rows(
         shutil.rmtree(cluster.load_node_config(name).snapshot_directory)
         cluster.start(name)
     cluster.find_leader("hospital-01")
-    for name in ("1.csv", "150.csv"):
-        assert "--allow-shrink" in cli.read_error(3, *command, tmp_path / name)
-    assert cli.read_json(*command, tmp_path / "150.csv", "--allow-shrink")["row_count"] == 150
+    assert "from 150 to 1 " in cli.read_error(3, *command, tmp_path / "1.csv")
+    assert cli.read_json(*command, tmp_path / "151.csv")["row_count"] == 151
 
 
 def test_an_import_does_not_shrink_a_concurrent_one(create_cluster, tmp_path):

@@ -3,6 +3,14 @@
 import json
 
 from riverbend.audit.export import export_ledger
+from riverbend.migrations.format4.owner import publications as earlier_publications
+from riverbend.owner.state.publications import (
+    Publication,
+    decrypt_publication,
+    encrypt_publication,
+    pack_row_counts,
+)
+from riverbend.protocol.schema import load_default_schema
 from riverbend.storage.snapshot import open_snapshot
 from tests.owner.state_harness import DATASET
 
@@ -48,3 +56,24 @@ def test_no_hash_of_the_rows_reaches_the_hub(create_cluster, tmp_path):
     log_bytes = read_files(cluster.directory.glob("data/hospital-*/consensus"))
     assert labels[0].encode() in log_bytes
     assert snapshot.row_digest not in log_bytes
+
+
+def test_the_length_of_a_publication_hides_its_row_count():
+    lengths = set()
+    for row_count in (0, 127, 128, 10**10):
+        fields = "operator", DATASET, "id", load_default_schema(), "snapshot"
+        publication = Publication(*fields, row_counts=pack_row_counts([row_count]))
+        entry = encrypt_publication(publication, b"secret")
+        assert decrypt_publication(entry, b"secret").unpack_row_counts() == {"visits": row_count}
+        lengths.add(len(entry.ciphertext))
+    assert len(lengths) == 1
+
+
+def test_a_publication_without_row_counts_keeps_the_ciphertext_of_format_4():
+    fields = "operator", DATASET, "id", load_default_schema(), "snapshot"
+    entry = encrypt_publication(Publication(*fields), b"secret")
+    earlier = earlier_publications.Publication(*fields)
+    assert (
+        entry.ciphertext == earlier_publications.encrypt_publication(earlier, b"secret").ciphertext
+    )
+    assert decrypt_publication(entry, b"secret") == Publication(*fields)

@@ -152,7 +152,7 @@ class FakeSnapshotStore:
         return 0.0
 
     def get_manifest(self, snapshot_id):
-        return SimpleNamespace(schema=SCHEMA)
+        return SimpleNamespace(schema=SCHEMA, tables=(), segments=())
 
     async def install_snapshot(self, snapshot_id):
         return True

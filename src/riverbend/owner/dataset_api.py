@@ -24,11 +24,11 @@ from riverbend.owner.peers import Peers
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.owner.state import commands
 from riverbend.owner.state.machine import OwnerState
-from riverbend.owner.state.publications import Publication
+from riverbend.owner.state.publications import Publication, pack_row_counts
 from riverbend.protocol import owner_calls
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.schema import load_default_schema
-from riverbend.storage.format import MANIFEST_NAME
+from riverbend.storage.format import MANIFEST_NAME, count_table_rows
 from riverbend.system.configuration import Member
 from riverbend.system.errors import ConflictError, UnavailableError
 from riverbend.system.retries import retry_while_unavailable
@@ -240,11 +240,15 @@ class DatasetApi:
         if not await self._snapshots.install_snapshot(call.snapshot_id):
             raise UnavailableError(f"{self._name} lacks snapshot {call.snapshot_id}")
         quorum = await self._check_import_copies(call.snapshot_id)
-        schema = self._snapshots.get_manifest(call.snapshot_id).schema
-        validate_schema(schema)
-        publication_id = os.urandom(8).hex()
+        manifest = self._snapshots.get_manifest(call.snapshot_id)
+        validate_schema(manifest.schema)
         publication = Publication(
-            caller.name, call.dataset, publication_id, schema, call.snapshot_id
+            caller.name,
+            call.dataset,
+            os.urandom(8).hex(),
+            manifest.schema,
+            call.snapshot_id,
+            row_counts=pack_row_counts(count_table_rows(manifest).values()),
         )
         fields = (get_unix_milliseconds(), caller, call.nonce, publication, call.budget)
         reply = await self._api.commit_change(commands.PublishDataset(*fields))

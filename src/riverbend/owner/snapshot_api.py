@@ -131,6 +131,9 @@ class SnapshotApi:
     async def _get_row_counts(
         self, _caller: Identity, call: snapshot_calls.GetRowCounts
     ) -> dict[str, int] | None:
+        for entry in self._state.governance.datasets.values():
+            if entry.snapshot_id == call.snapshot_id and entry.row_counts:
+                return entry.unpack_row_counts()
         if await self._snapshots.install_snapshot(call.snapshot_id):
             return count_table_rows(self._snapshots.get_manifest(call.snapshot_id))
         await self._peers.refresh_statuses()

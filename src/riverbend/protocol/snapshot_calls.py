@@ -25,7 +25,7 @@ class GetPublication(Call[Publication | None], frozen=True):
 
 
 class GetRowCounts(Call[dict[str, int] | None], frozen=True):
-    """Read a snapshot's row count by table, or None if no reachable replica has it."""
+    """Read a snapshot's row count by table from its publication or a copy, or else None."""
 
     snapshot_id: SnapshotId
 

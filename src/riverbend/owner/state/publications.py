@@ -1,9 +1,11 @@
-"""The form in which the ledger has an import. Only the hospital can read its snapshot's id.
+"""The form in which the ledger has an import. Only the hospital can read its id and row counts.
 
 The id is a hash of the rows, with which the hub could test a guess of them.
 """
 
 import hmac
+import struct
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from cryptography.exceptions import InvalidTag
@@ -12,6 +14,9 @@ from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from riverbend.model.schema import Schema
 from riverbend.protocol.encoding import Name, decode, encode
 from riverbend.protocol.ledger import PublicationEntry
+
+# The width is fixed, since the hub sees the length of the ciphertext.
+_ROW_COUNT = struct.Struct("<Q")
 
 
 class Publication(NamedTuple):
@@ -26,6 +31,27 @@ class Publication(NamedTuple):
     may_be_misread: bool = False
     # True for an import by any release before 0.4, which ranked shorter text identifiers first.
     may_be_misordered: bool = False
+    # From pack_row_counts, or empty before release 0.5. They outlive a loss of every copy.
+    row_counts: bytes = b""
+
+    def unpack_row_counts(self) -> dict[str, int]:
+        """Return the row count by table, which is empty if the import recorded none."""
+        pairs = zip(
+            self.schema.list_tables(), _ROW_COUNT.iter_unpack(self.row_counts), strict=False
+        )
+        return {table.table: count for table, (count,) in pairs}
+
+
+def pack_row_counts(row_counts: Iterable[int]) -> bytes:
+    """Return Publication.row_counts for counts in the order of the schema's tables."""
+    return b"".join(map(_ROW_COUNT.pack, row_counts))
+
+
+class _EncryptedFields(NamedTuple):
+    snapshot_id: str
+    may_be_misread: bool
+    may_be_misordered: bool
+    row_counts: bytes = b""
 
 
 def _create_cipher(noise_secret: bytes, entry: Publication | PublicationEntry) -> AESSIV:
@@ -37,7 +63,8 @@ def _create_cipher(noise_secret: bytes, entry: Publication | PublicationEntry) -
 def encrypt_publication(publication: Publication, noise_secret: bytes) -> PublicationEntry:
     """Return the ledger entry of publication."""
     assert noise_secret
-    cipher, plaintext = _create_cipher(noise_secret, publication), encode(publication[4:])
+    fields = publication[4:] if publication.row_counts else publication[4:7]
+    cipher, plaintext = _create_cipher(noise_secret, publication), encode(fields)
     return PublicationEntry(*publication[:4], cipher.encrypt(plaintext, []))
 
 
@@ -48,4 +75,4 @@ def decrypt_publication(entry: PublicationEntry, noise_secret: bytes) -> Publica
     except InvalidTag:
         return None
     fields = (entry.operator, entry.dataset, entry.publication_id, entry.schema)
-    return Publication(*fields, *decode(plaintext, tuple[str, bool, bool]))
+    return Publication(*fields, *decode(plaintext, _EncryptedFields))
