@@ -16,6 +16,8 @@ An id now repeats only if the operator publishes one snapshot again, or imports 
 | A salt that follows from the current publication | A repeated import would keep its id and its disk space, but a replica that misses the repetition would show whether the rows had changed since the first attempt. |
 
 **Cost.** An operator can no longer compare ids to see that an export is unchanged. Each attempt that uploads but does not publish keeps its own copy for 70 minutes.
-If no replica has the current rows, an import of the same files needs `--allow-shrink` too.
 
-**Tests.** Both tests of `tests/privacy/test_missed_import.py`, which fail without the fix, and `test_an_import_needs_allow_shrink_if_no_replica_has_the_current_rows` in `tests/cli/test_snapshot_commands.py`.
+**A regression of this fix.** An independent model tester of operations found that the guide's restore then failed after a loss of every disk. Only an equal id had shown that its files were no partial export, and `--allow-shrink` in the guide would
+have removed that protection. A publication now has each table's row count, encrypted and at a fixed width, so any import is checked against the lost rows, whether or not they have changed. A publication of an earlier release has no counts.
+
+**Tests.** Both tests of `tests/privacy/test_missed_import.py`, which fail without the fix, `test_an_import_is_checked_for_lost_rows_if_no_replica_has_the_current_ones` in `tests/cli/test_snapshot_commands.py`, and the last two of `tests/privacy/test_hub_view.py`.

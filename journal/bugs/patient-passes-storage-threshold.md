@@ -5,11 +5,11 @@ Recorded as a known issue. An independent model reviewer proposed to take every 
 **How it showed.** A column was stored narrow or sparse if few enough of its values were unusual. The limit had a secret factor of 1 to 1.25. In a full segment whose other rows
 were within that range, a patient's outliers ended the narrow form with a probability of their number over about 16,000. Changing all columns at once moved a scan of that segment by a median of 0.3 times the estimate p for one patient, and by at most 3.7 times.
 
-Bit planes had the same mistake, without a secret. The ninth text of an open text column ended its planes in every segment. On 4 million rows, a count under `LIKE` then took 1.7 ms instead of 0.7, with p = 0.31 ms.
+Bit planes had the same mistake, without a secret. The ninth text of an open text column ended its planes in every segment. On 4 million rows, a count under `LIKE` then took 1.7 ms instead of 0.7, with p = 0.31 ms. The 256th text widened its codes to 16 bits, which moved five statistics by up to 1.3 ms.
 
 **Cause.** The writer chose each form from the codes.
 
-**Fix.** It chooses from the schema. A nullable column without planes is sparse, with NULL as its default, and keeps its wavelet tree. No array is narrow, and open text has no planes.
+**Fix.** It chooses from the schema. A nullable column without planes is sparse, with NULL as its default, and keeps its wavelet tree. No array is narrow. A dictionary is filled up to 256 entries with texts that no row has, after which the 256th text moved those statistics by at most 0.1 ms.
 The readers of the other forms stay for earlier snapshots, and `tests/engine/earlier_forms.py` writes those forms for the differential tests.
 
 One synthetic segment of 8 million visits was written in each way. A time is the sum of the mean CPU times of about 40 statistics, in ms. The forms alternated in one process, on a loaded machine.
@@ -23,20 +23,21 @@ One synthetic segment of 8 million visits was written in each way. A time is the
 
 All plain would be simpler, but by calculation the Burst's arrays would take 89 GB, or eight more of its hospitals would have to divide their segments.
 
-**Cost.** The `visits` rows take 17% more memory and disk, and the Burst's arrays by calculation 82 GB instead of 70. `cluster up` allows for that, so the same 29 hospitals hold all their segments.
+**Cost.** The `visits` rows take 17% more memory and disk, and the Burst's arrays by calculation 76 GB instead of 70, since `cluster up` lets 25 of its hospitals hold all their segments instead of 29. With all 29 it would be 82 GB.
+An open text column with few values takes 2 bytes per row, and a count over 4 million of them up to 0.7 ms more.
 Synthetic `omop` rows took 47 bytes instead of 30 without the trees, and the same CPU time. Nominal sizes, p and margins are unchanged. A statistic that reads a nullable column with few NULLs can take
 longer: one of the 121 went from 3.5 to 6.6 ms.
 
-**Tests.** `tests/privacy/test_storage_thresholds.py`, and `test_one_patient_does_not_change_how_a_segment_stores_a_column` in `tests/privacy/test_uncovered_channels.py`. Thirteen of their cases fail without the fix.
+**Tests.** `tests/privacy/test_storage_thresholds.py`, and `test_one_patient_does_not_change_how_a_segment_stores_a_column` in `tests/privacy/test_uncovered_channels.py`. Thirteen of their cases fail without the fix, and the two with 255 texts without the filled dictionary.
 
 ## What remains (open)
 
 **The number of segments.** Add patients one at a time to a dataset of one segment. Unless a segment may grow without limit, and so outgrow a node's memory, one of them adds a segment. A secret can only hide
 which one, and it does.
 
-**A dictionary's size.** Codes have 8 bits for up to 255 texts, and 16 for up to 65,535. On 4 million rows, the 256th text moved two counts by 0.3 ms, which is about p, and the 65,536th by 1.1 and 5.6 ms.
-Codes of 32 bits for every open text column would end that, for about 5 more bytes per row of `visits` by calculation, and the slower lookup for all. The engine also derives dictionaries, as for `left(code, 3)`,
-and rounds their sizes to powers of 2 in combined keys, so those thresholds would remain. That was not built.
+**A dictionary's size.** The 65,536th text widens a column's codes to 32 bits, which moved five statistics over 4 million rows by 0 to 2.9 ms, with p of 0.2 to 0.3 ms. Filling every dictionary up to 65,536 entries ended that step.
+But two counts over a column of 255 texts then took 3.6 and 2.0 ms instead of 1.1, the `visits` rows would take about 5 more bytes, and each text function would be evaluated 65,536 times. That would slow every hospital for a threshold that few columns are near, so it was not adopted.
+The engine also rounds a dictionary's size to a power of 2 in combined keys.
 
 **The largest partitions of an index** get a bitmap of patients and decide the patients' order, and one patient can break a tie between two. That was not measured.
 
