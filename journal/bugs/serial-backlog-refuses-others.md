@@ -11,6 +11,6 @@ The hub admits a run only if the queue takes half of its deadline, so that quart
 
 **Rejected.** Strict turns let later researchers delay an admitted run without a limit. It would miss its deadline, and the other hospitals would pay for it.
 
-**Cost.** A backlog that is older than a quarter of its deadline goes first again, and new runs with a short deadline are then refused.
+**Cost.** A backlog that was older than a quarter of its deadline went first again, which [made admitted runs late](overdue-backlog-delays-admitted-runs.md).
 
 **Test.** `test_a_backlog_at_an_allowance_of_zero_refuses_no_other_researcher` in `tests/simulation/test_escrow_reserve.py`.

@@ -1,4 +1,4 @@
-# A link that stalls makes a large upload start again (open)
+# A link that stalls made a large upload start again
 
 **Found by** an independent model tester of the [fixes to narrow links](large-messages-block-narrow-link.md). Before them, the same run failed too.
 
@@ -7,8 +7,11 @@ At the same mean rate without stalls it took 31 to 41 s. The hospital is exclude
 
 **Cause.** A stall looks like a silent gateway, so the hospital's client moves to another and avoids the first for 10 s. Each gateway keeps only its own slices.
 
-**Why it is open.** No fix was built. The slices and the report with their key would have to stay with one gateway through a silence. Reports are ordered,
-so every other run would then wait for a gateway that may be dead. The alternative is for gateways to fetch uploads from each other, which needs a new call.
-A longer deadline works: the upload is sent at most once to each gateway that keeps it.
+**Fix.** The hospital notes how many bytes each gateway has. A slice, and the report with the key, start at the responsive gateway that has the most. They still move on if that is silent,
+so a dead gateway delays nothing further, and other calls are routed as before.
 
-**Test.** `test_an_upload_outlasts_the_failovers_that_a_stalling_link_causes` in `tests/owner/test_narrow_links.py` is an expected failure.
+On real processes, with a stall of 2 s every 4 s, three such envelopes arrived in 37 to 42 s, after 2.4 to 2.5 MB each. Before the fix, all three missed the deadline after 3.6 to 3.8 MB.
+
+**Cost.** A slice that a stall has delayed may be sent twice. A report with a key can overtake an earlier one, and is then repeated.
+
+**Test.** `test_an_upload_outlasts_the_failovers_that_a_stalling_link_causes` in `tests/owner/test_narrow_links.py`.

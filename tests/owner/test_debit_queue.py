@@ -112,11 +112,11 @@ def test_a_backlog_behind_a_full_window_is_ranked_only_when_a_hold_can_proceed()
                     replace(hold, terms=replace(hold.terms, **terms)), -10, math.inf
                 )
 
-            with mock.patch.object(FairQueue, "list_items") as list_items:
+            with mock.patch.object(FairQueue, "compute_ranks") as compute_ranks:
                 blocked_result = submit_hold(run_id="blocked")
                 queue.resume_work()
                 await asyncio.sleep(0.01)
-            list_items.assert_not_called()
+            compute_ranks.assert_not_called()
             blocked_result.cancel()
             declined_result = submit_hold(run_id="declined", epsilon=10**6 * UNIT)
             assert await asyncio.wait_for(declined_result, 10) == "invalid_run"
@@ -144,9 +144,6 @@ def test_run_records_are_committed_in_bounded_entries_and_survive_a_failed_commi
     asyncio.run(check())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a backlog becomes overdue all at once"
-)
 def test_an_overdue_serial_backlog_leaves_time_for_another_researcher():
     async def count_preceding_holds():
         async with submit_holds(1, 1, {}, 0) as (_, queue, results, batches):
@@ -155,13 +152,14 @@ def test_an_overdue_serial_backlog_leaves_time_for_another_researcher():
 
             def submit_hold(run_id, researcher, submitted_at, deadline_seconds):
                 terms = replace(hold.terms, run_id=run_id, researcher=researcher)
+                submitted_at += asyncio.get_running_loop().time()
                 deadline = submitted_at + deadline_seconds
                 return queue.submit_hold(replace(hold, terms=terms), submitted_at, deadline)
 
             for index in range(100):
                 submit_hold(f"burst-{index}", "first", 0, 120)
             result = submit_hold("single", "second", 35, 16)
-            return [item.result for item in queue._holds.list_items()].index(result)
+            return [item.result for item in queue._list_holds()].index(result)
 
     # The burst has 85 s left, so not all of it has to precede a run with a deadline of 16 s.
     assert asyncio.run(count_preceding_holds()) < 100

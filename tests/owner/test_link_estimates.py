@@ -102,7 +102,7 @@ def test_a_large_envelope_is_not_timely_until_the_upload_rate_is_measured(link):
 
 
 def test_a_round_trip_above_the_first_timeout_is_measured(link):
-    async def call_hub(call, timeout_seconds, hedge_seconds):
+    async def call_hub(call, timeout_seconds, *_):
         link.now += min(timeout_seconds, round_trip_seconds)
         if timeout_seconds < round_trip_seconds:
             raise UnavailableError("the call has timed out")

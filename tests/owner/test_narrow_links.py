@@ -16,13 +16,12 @@ from riverbend.protocol import uploads
 from riverbend.protocol.closures import PENDING
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.hub_calls import Answer, PullWork, Report
+from tests.simulation.deployment import Deployment
 from tests.simulation.network_scenario import (
     DATASET,
     OWNER,
     is_report,
-    mark_known_issue,
     open_scenario,
-    require_outcome,
 )
 
 BYTES_PER_SECOND = 125_000
@@ -61,7 +60,15 @@ def scenario():
 
 @contextlib.contextmanager
 def open_narrow_scenario(seed):
-    with open_scenario(seed=seed) as scenario:
+    def start_deployment(deployment, start=Deployment.start):
+        # With some seeds, the hub would refuse a researcher's fifth open run.
+        deployment.max_open_run_count = 1000
+        start(deployment)
+
+    with (
+        mock.patch.object(Deployment, "start", start_deployment),
+        open_scenario(seed=seed) as scenario,
+    ):
         scenario.set_policy(accountant="basic", request_cap=None, researcher_cap=None)
         scenario.set_policy(escrow_allowance=0, budget=100 * scenario.workload.epsilon)
         scenario.link = NarrowLink(scenario)
@@ -103,11 +110,21 @@ def test_many_envelopes_of_medium_size_do_not_form_one_long_report(scenario):
     assert scenario.link.max_transfer_seconds < 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a queued report seems to be slow")
-def test_envelopes_of_medium_size_form_no_long_report_with_any_seed():
-    for seed in range(2, 12):
-        with open_narrow_scenario(seed) as scenario:
-            test_many_envelopes_of_medium_size_do_not_form_one_long_report(scenario)
+@pytest.mark.parametrize("seed", range(2, 12))
+def test_envelopes_of_medium_size_form_no_long_report_with_any_seed(seed):
+    with open_narrow_scenario(seed) as scenario:
+        test_many_envelopes_of_medium_size_do_not_form_one_long_report(scenario)
+
+
+def test_a_revocation_ends_the_uploads_of_its_runs(scenario):
+    run_ids = start_large_runs(scenario, 4, transfer_seconds=8, deadline_seconds=50)
+    workload = scenario.workload
+    scenario.run_task(workload.decide_request(workload.request_ids[0], DATASET, "revoke"))
+    scenario.simulation.run_for(2)
+    assert set(map(scenario.get_answer, run_ids)) == {"revoked"}
+    scenario.link.calls.clear()
+    scenario.simulation.run_for(2)
+    assert not any(isinstance(call, uploads.UploadSlice) for call in scenario.link.calls)
 
 
 def test_an_envelope_that_cannot_arrive_in_time_has_no_debit_and_delays_no_other(scenario):
@@ -137,10 +154,7 @@ def test_an_upload_that_its_gateway_has_lost_is_sent_again(scenario, monkeypatch
     assert len(list_sent_keys(scenario)) == 2
 
 
-@pytest.mark.parametrize(
-    "has_failovers",
-    [False, pytest.param(True, marks=mark_known_issue("each gateway needs the whole upload"))],
-)
+@pytest.mark.parametrize("has_failovers", [False, True])
 def test_an_upload_outlasts_the_failovers_that_a_stalling_link_causes(scenario, has_failovers):
     [run_id] = start_large_runs(scenario, 1, transfer_seconds=12, deadline_seconds=20)
     for _ in range(8):
@@ -149,7 +163,7 @@ def test_an_upload_outlasts_the_failovers_that_a_stalling_link_causes(scenario, 
             node.hub._silence_times[node.hub._current] = scenario.simulation.now
             node.hub._choose_next_endpoint(node.hub._current, [])
         scenario.simulation.run_for(2)
-    require_outcome(scenario.wait_for_answer(run_id), "delivered")
+    assert scenario.wait_for_answer(run_id) == "delivered"
 
 
 def test_a_new_leader_uploads_the_envelope_of_a_held_debit(scenario):

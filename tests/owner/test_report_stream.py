@@ -13,6 +13,7 @@ from riverbend.owner.leader.escrow_window import EscrowWindow
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.link_estimator import LinkEstimator
 from riverbend.owner.leader.uploads import EnvelopeUploader
+from riverbend.protocol.budgets import BudgetStatus, Policy
 from riverbend.protocol.hub_calls import Report
 from riverbend.system.errors import OverloadedError
 from tests.owner.state_harness import DATASET, SENDER, UNIT, OwnerHarness
@@ -26,7 +27,7 @@ class ScriptedHub:
         self.replies = {}
         self._numbers = []
 
-    def call(self, report, timeout_seconds, hedge_seconds):
+    def call(self, report, *_):
         self._numbers.append(report.number)
         self.replies[report.number] = asyncio.Future()
         return self.replies[report.number]
@@ -54,7 +55,8 @@ async def open_stream(window_size):
     queue = mock.Mock(needs_report=needs_report, resume_work=needs_report.set, verdicts={})
     queue.window, queue.measure_serial_queue.return_value = EscrowWindow(state), (0, 0, 0.0)
     receipts = mock.Mock(position=0, is_awaited=False, is_behind=lambda: False)
-    receipts.build_report = lambda session, number, _: Report(session, number, budgets=["any"])
+    budgets = [BudgetStatus("a/visits", 2027, Policy())]
+    receipts.build_report = lambda session, number, _: Report(session, number, budgets=budgets)
     with mock.patch.object(reports, "_RETRY_SECONDS", 3600):
         stream = reports.ReportStream(
             state, link, 1, queue, receipts, EnvelopeUploader(link, mock.Mock())

@@ -10,8 +10,11 @@ from riverbend.protocol.hub_calls import HUB_RESTORED_REASON, DatasetStatus
 
 # A reservation expires this long after its last renewal, so a crashed client blocks nobody.
 RESERVATION_LEASE_SECONDS = 15.0
-# The answers to a later round of a fit for which a hospital is asked once more.
-RETRIED_REASONS = ("deadline", "failed", HUB_RESTORED_REASON)
+# The answers to a later round of a fit for which a hospital is asked once more. The last is also
+# that of a refunded debit. A hospital declines the retry of a debit that was not refunded.
+RETRIED_REASONS = ("deadline", "failed", HUB_RESTORED_REASON, "already_answered")
+# In place of AFFORDABLE, the answer to a check whose run would need no new draw.
+FREE = "free"
 # That of the OverloadedError after which a client reserves a plain run.
 NEEDS_RESERVATION_MESSAGE = (
     "an earlier fit could need the budget that this run would take; submit the run again once the "
@@ -41,6 +44,8 @@ class OpenDebits(msgspec.Struct, frozen=True, array_like=True):
     max_charge: Count | None = None
     # Whether the hospital has stopped reporting.
     is_stalled: bool = False
+    # The largest full price of one paced run among them that is within the present limit of a run.
+    max_paced_charge: Count = 0
 
 
 class Reservation(msgspec.Struct, frozen=True, array_like=True):

@@ -19,6 +19,7 @@ import asyncio
 import math
 import random
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from typing import Any
 
 from riverbend.protocol.calls import Call, Reply
@@ -59,6 +60,13 @@ _AVOIDANCE_SECONDS = 10.0
 _BACKGROUND_DIAL_INTERVAL_SECONDS = 2.0
 # The time for the largest message at 128 KiB/s.
 _MAX_TRANSFER_SECONDS = 1024.0
+
+
+@dataclass
+class Affinity:
+    """The endpoint at which a call starts if that is responsive. A reply sets it to its source."""
+
+    endpoint: Endpoint | None = None
 
 
 class GroupClient:
@@ -119,6 +127,7 @@ class GroupClient:
         hedge_seconds: float = DEFAULT_HEDGE_SECONDS,
         ping_delay_seconds: float = DEFAULT_PING_DELAY_SECONDS,
         awaits_transfer: bool = True,
+        affinity: Affinity | None = None,
     ) -> Reply:
         """Return the first reply, or raise UnavailableError after timeout_seconds.
 
@@ -136,6 +145,8 @@ class GroupClient:
         attempts: dict[asyncio.Future[bytes], Endpoint] = {}
         tried_endpoints: list[Endpoint] = []
         endpoint = self._current
+        if affinity and affinity.endpoint and affinity.endpoint.is_responsive:
+            endpoint = affinity.endpoint
         failure_count = refusal_count = 0
         is_refused = False
         definite_refusal: BaseException | None = None
@@ -180,6 +191,8 @@ class GroupClient:
                         for other in attempts.values():
                             other.abandon_dial()
                         self.has_failed_attempt.clear()
+                        if affinity:
+                            affinity.endpoint = source
                         return call.decode_reply(attempt.result())
                     definite_refusal = error if is_definite else definite_refusal
                     cause = str(error)

@@ -38,6 +38,7 @@ _EXCLUSION_DESCRIPTIONS = {
     "pace_limit": "The run costs more than its paced budget allows today.",
     "year_not_open": "Last year's limits are used up, and its data owner must open the new year.",
     "affordable": "The run only asked whether it could pay, which it can.",
+    "free": "The run only asked whether it could pay, and it has stored values that suffice.",
     "needs_zcdp": "Gaussian noise needs the zcdp accountant, which its dataset does not have.",
     "expired": "The request's last day has passed.",
     "library_cap": "The run would pass its cap for one researcher's runs of requests open to all.",

@@ -34,8 +34,9 @@ _MAX_BATCH_BYTES = 2**20
 # A hold also waits for its receipt, and for the envelopes before it.
 _LATENESS_FACTOR = 2.5
 # In a window of 0 a hold takes a whole cycle, however few its bytes. A backlog yields this much per
-# hold to other researchers, up to a share of its deadline that the hub's admission leaves unused.
-_SERIAL_HOLD_SECONDS, _MAX_SERIAL_DELAY_SHARE = 1.0, 0.25
+# hold to other researchers, while it can still end within the second share of its deadline.
+# The hub admits a backlog of half a deadline, so that is at least the first share.
+_SERIAL_HOLD_SECONDS, _MIN_SERIAL_DELAY_SHARE, _MAX_SERIAL_DELAY_SHARE = 1.0, 0.25, 0.75
 
 
 @dataclass(eq=False, slots=True)
@@ -43,6 +44,8 @@ class _QueuedHold:
     hold: Hold | Resume
     deadline: float
     result: "asyncio.Future[str]"
+    # In a window of 0: the holds of its researcher that waited when it was submitted.
+    backlog_count: int = 0
 
 
 class DebitQueue:
@@ -90,7 +93,9 @@ class DebitQueue:
     ) -> "asyncio.Future[str]":
         """Return the future of its result. Cancelling it withdraws an unproposed hold."""
         queued = _QueuedHold(hold, deadline, asyncio.Future())
-        submitted_at += self._compute_serial_delay(hold, deadline - submitted_at)
+        if not self.window.compute_size(hold.terms.dataset):
+            demands = self._holds.demands.values()
+            queued.backlog_count = sum(item.researcher == hold.terms.researcher for item in demands)
         demand = Demand(submitted_at, hold.terms.researcher, len(encode(hold)))
         self._holds.demands[queued] = demand
         if hold.terms.dataset in self._blocking_holds:
@@ -100,15 +105,21 @@ class DebitQueue:
         self._is_due.set()
         return queued.result
 
-    def _compute_serial_delay(self, hold: Hold | Resume, deadline_seconds: float) -> float:
-        """Return how much later a hold is ranked for its researcher's backlog in a window of 0."""
-        terms = hold.terms
-        if self.window.compute_size(terms.dataset):
-            return 0.0
-        own_count = sum(
-            item.researcher == terms.researcher for item in self._holds.demands.values()
-        )
-        return min(own_count * _SERIAL_HOLD_SECONDS, deadline_seconds * _MAX_SERIAL_DELAY_SHARE)
+    def _compute_ranks(self) -> dict[_QueuedHold, float]:
+        """Return the ranks of FairQueue, with the delay of each backlog in a window of 0."""
+        ranks, serial_seconds = self._holds.compute_ranks(), self.window.measure_serial_seconds()
+        # By researcher, the time for a hold and her later ones. They so become due one at a time.
+        remaining_seconds = collections.defaultdict[str, float](float)
+        for queued in reversed([item for item in ranks if item.backlog_count]):
+            terms = queued.hold.terms
+            remaining_seconds[terms.researcher] += serial_seconds.get(terms.dataset, 0.0)
+            deadline_seconds = queued.deadline - self._holds.demands[queued].submitted_at
+            max_delay_seconds = max(
+                deadline_seconds * _MIN_SERIAL_DELAY_SHARE,
+                deadline_seconds * _MAX_SERIAL_DELAY_SHARE - remaining_seconds[terms.researcher],
+            )
+            ranks[queued] += min(queued.backlog_count * _SERIAL_HOLD_SECONDS, max_delay_seconds)
+        return ranks
 
     def add_early_hold(self, hold: Hold) -> None:
         """Propose hold if the escrow window has room before withdraw_early_hold is called."""
@@ -246,10 +257,14 @@ class DebitQueue:
         """Return the serial fields of OwnerLoad for the longest queue, the last in seconds."""
         queues, now = [(0, 0, 0.0)], self._get_time()
         for dataset, seconds in self.window.measure_serial_seconds().items():
-            items = self._holds.compute_ranks().items()
+            items = self._compute_ranks().items()
             ranks = [rank for queued, rank in items if queued.hold.terms.dataset == dataset]
             queues.append((len(ranks), sum(rank < now for rank in ranks), seconds))
         return max(queues)
+
+    def estimate_serial_seconds(self) -> float:
+        """Return the least time per debit in a window of 0: its commit, receipt and envelope."""
+        return self._commit_seconds + self.estimator.estimate_delivery_seconds(0)
 
     def _needs_window(self, hold: Hold | Resume) -> bool:
         """Only a new draw without a debit adds to what one fault can reserve."""
@@ -302,7 +317,8 @@ class DebitQueue:
         """Under overload the oldest runs would all be late, so those that may be come last."""
         now, timely, late = self._get_time(), [], []
         held_byte_count = sum(len(debit.partial) for debit in self._state.debits.outbox.values())
-        for queued in self._holds.list_items():
+        ranks = self._compute_ranks()
+        for queued in sorted(ranks, key=ranks.__getitem__):
             if now >= queued.deadline or queued.result.done():
                 del self._holds.demands[queued]
                 continue

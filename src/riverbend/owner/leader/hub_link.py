@@ -10,7 +10,8 @@ from riverbend.protocol.calls import Call, Reply
 from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS
 from riverbend.protocol.encoding import encode
 from riverbend.system.retries import retry_while_unavailable
-from riverbend.transport.group import DEFAULT_HEDGE_SECONDS, GroupClient
+from riverbend.transport.endpoint import DEFAULT_PING_DELAY_SECONDS
+from riverbend.transport.group import DEFAULT_HEDGE_SECONDS, Affinity, GroupClient
 
 CALL_TIMEOUT_SECONDS = 10.0
 # An answer of the hub is evidence for this long after the hub can have written it, plus the
@@ -71,10 +72,12 @@ class HubLink:
         expected_seconds: float,
         hedge_seconds: float = DEFAULT_HEDGE_SECONDS,
         max_timeout_seconds: float = math.inf,
+        affinity: Affinity | None = None,
     ) -> Reply:
         """Call the hub. timeout_seconds and hedge_seconds grow with expected_seconds."""
         timeout_seconds = min(timeout_seconds + 2 * expected_seconds, max_timeout_seconds)
-        return await self.client.call(call, timeout_seconds, hedge_seconds + expected_seconds)
+        durations = timeout_seconds, hedge_seconds + expected_seconds, DEFAULT_PING_DELAY_SECONDS
+        return await self.client.call(call, *durations, True, affinity)
 
     def is_narrow(self) -> bool:
         """A process that waits for a core measures a low rate too, but gets each reply at once."""

@@ -70,6 +70,8 @@ class LinkEstimator:
     def __init__(self) -> None:
         # Of the envelopes and the padding in outstanding reports.
         self.outstanding_byte_count = 0
+        # Of the outstanding slice of an upload.
+        self.slice_byte_count = 0
         # The (arrival time, byte count) of the latest replies with runs or records.
         self._downloads = collections.deque[tuple[float, int]](maxlen=_MAX_OVERLAPPING_REPLY_COUNT)
         # That of the idle link.
@@ -97,14 +99,29 @@ class LinkEstimator:
         is_recent = self._pulls.sample_time < self._reports.sample_time + _MAX_REPORT_AGE_SECONDS
         return max(self._reports.seconds * is_recent, self.transit_seconds)
 
-    def record_pull(self, sent_at: float, answered_at: float, now: float, is_narrow: bool) -> None:
-        """Note a reply that the hub wrote no earlier than answered_at, after its download."""
+    def count_queued_bytes(self) -> int:
+        """Return the most bytes that a call which is sent now must wait for."""
+        return self.outstanding_byte_count + self.slice_byte_count
+
+    def record_pull(
+        self,
+        sent_at: float,
+        answered_at: float,
+        now: float,
+        is_narrow: bool,
+        queued_byte_count: int = 0,
+    ) -> None:
+        """Note a reply that the hub wrote no earlier than answered_at, after its download.
+
+        queued_byte_count is count_queued_bytes at sent_at.
+        """
         self._pulls.add_sample(sent_at, now, now - answered_at)
         # The session's own queues must not count as distance, since that would enlarge them.
         is_idle = not (self.outstanding_byte_count or self._count_downloaded_bytes(answered_at))
         seconds = now - answered_at
         if is_idle or not is_narrow or seconds < self.round_trip_seconds:
-            self._round_trip.add_sample(now, seconds)
+            queue_seconds = self.estimate_upload_seconds(queued_byte_count)
+            self._round_trip.add_sample(now, seconds - queue_seconds)
             min_seconds = self._min_round_trip_seconds = min(self._min_round_trip_seconds, seconds)
             has_risen = self._round_trip.value > min_seconds + _MIN_ROUND_TRIP_RISE_SECONDS
             self.round_trip_seconds = self._round_trip.value if has_risen else min_seconds

@@ -92,7 +92,7 @@ class PullStream:
             with_closures=not link.is_narrow(),
         )
         self._needs_rewind, sent_at = False, link.get_time()
-        timeout_seconds = self._timeout_seconds
+        timeout_seconds, queued_byte_count = self._timeout_seconds, estimator.count_queued_bytes()
         try:
             work = await link.call_once(
                 pull, timeout_seconds, estimator.transit_seconds, _HEDGE_SECONDS
@@ -107,7 +107,7 @@ class PullStream:
         answered_at = min(sent_at + work.waited_seconds, now)
         if work.runs or (work.closures and work.closures.items):
             estimator.record_download(len(encode(work)), answered_at, now)
-        estimator.record_pull(sent_at, answered_at, now, link.is_narrow())
+        estimator.record_pull(sent_at, answered_at, now, link.is_narrow(), queued_byte_count)
         return work, answered_at
 
     def _advance_cursors(self, work: Work) -> Work:

@@ -17,9 +17,12 @@ from riverbend.owner.leader.receipts import ReceiptBuilder
 from riverbend.owner.leader.uploads import EnvelopeUploader
 from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
+from riverbend.privacy.charges import compute_window
+from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.hub_calls import REPORT_INTERVAL_SECONDS, Answer, Outcome, OwnerLoad, Report
 from riverbend.system.errors import UnavailableError
 from riverbend.system.timers import TIMER_RESOLUTION_SECONDS, Timer
+from riverbend.transport.group import Affinity
 
 _MAX_PARTIAL_BYTES, _MAX_CLAIM_COUNT = 2 * 2**20, 4096
 # A debit without a verdict is asked about again after this long, unless its envelope can be sent.
@@ -60,6 +63,8 @@ class ReportStream:
     # Returns RunTerms.day.
     get_latest_day: Callable[[], int] = lambda: 0
     _reported_version: int = 0
+    # The reported datasets with an escrow window of 0.
+    _serial_datasets: set[str] = field(default_factory=set)
     _declines: list[Answer] = field(default_factory=list)
     # The debits of the outstanding reports.
     _claimed_positions: set[int] = field(default_factory=set)
@@ -120,10 +125,19 @@ class ReportStream:
             self.request_heartbeat()
         self.start_heartbeats()
 
-    def _measure_load(self, now: float) -> OwnerLoad:
+    def _measure_load(self, now: float, budgets: list[BudgetStatus]) -> OwnerLoad:
+        """budgets are those of the report that gets the result."""
+        for budget in budgets:
+            if compute_window(budget):
+                self._serial_datasets.discard(budget.dataset)
+            elif budget.dataset not in self._serial_datasets:
+                self._serial_datasets.add(budget.dataset)
+                self._load_time = -math.inf
         if now >= self._load_time + _LOAD_INTERVAL_SECONDS:
             run_count, queue_seconds = self.measure_queue()
             serial_count, overdue_count, serial_seconds = self._queue.measure_serial_queue()
+            if self._serial_datasets and not serial_seconds:
+                serial_seconds = self._queue.estimate_serial_seconds()
             self._load = OwnerLoad(
                 run_count,
                 round(queue_seconds * 1000),
@@ -179,7 +193,7 @@ class ReportStream:
             and self.records_version == self._reported_version
         ):
             return False
-        report = replace(report, load=self._measure_load(now))
+        report = replace(report, load=self._measure_load(now, report.budgets))
         self._report_time, self._is_heartbeat_due = now, False
         self._declines, self._reported_version = [], self.records_version
         self._number, self._has_failed[report.number] = report.number, False
@@ -383,12 +397,14 @@ class ReportStream:
         expiry_times = (link.expiry_times[claims[position].run_id] for position in sent_positions)
         # Hedges end with the first run.
         open_seconds = min(expiry_times, default=math.inf) - sent_at
+        keyed_ids = (item.run_id for item in claims.values() if item.upload_key)
         outcomes = await link.call_once(
             call,
             _ENVELOPE_TIMEOUT_SECONDS if is_first_envelope else CALL_TIMEOUT_SECONDS,
             # An envelope also waits for the sync of its blob, and of the one before it.
             self._estimator.report_seconds * (3 if sent_positions else 1),
             max_timeout_seconds=max(open_seconds, _ENVELOPE_TIMEOUT_SECONDS),
+            affinity=Affinity(self._uploader.find_gateway(next(keyed_ids, ""))),
         )
         self._link.record_answer(sent_at)
         is_overloaded = self._link.get_time() - sent_at > _OVERLOAD_SECONDS

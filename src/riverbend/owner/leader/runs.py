@@ -1,6 +1,7 @@
 """Taking each pulled run to a hold or a decline before its deadline."""
 
 import asyncio
+import functools
 import logging
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -33,6 +34,7 @@ from riverbend.protocol.documents import (
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.envelope import read_draws
 from riverbend.protocol.hub_calls import HUB_RESTORED_REASON, RESTORED_REASON, OpenRun
+from riverbend.protocol.reservations import FREE
 from riverbend.protocol.values import VALUE_BYTES
 from riverbend.system.errors import (
     InvalidRequestError,
@@ -65,7 +67,7 @@ RUN_RESULTS = (
     *("budget_unconfirmed", "expired", "library_cap", "needs_approval", "pace_limit"),
     NEEDS_IMPORT,
     YEAR_NOT_OPEN,
-    *("needs_zcdp", AFFORDABLE, HUB_RESTORED_REASON),
+    *("needs_zcdp", AFFORDABLE, FREE, HUB_RESTORED_REASON),
     *("already_answered", "budget_exhausted", "deadline", "failed", "invalid_run", "max_runs"),
     *("needs_revision", "request_cap", "researcher_cap", "restored", "revoked", "unknown_dataset"),
 )
@@ -242,7 +244,7 @@ class RunServer:
         if state.governance.datasets[terms.dataset].may_be_misread:
             return self._find_unconfirmed_reason(terms)
         if offer.run.is_check:
-            return AFFORDABLE
+            return AFFORDABLE if terms.get_new_epsilon() else FREE
         self._link.expiry_times[terms.run_id] = offer.expiry_time
         publication_id = state.governance.datasets[terms.dataset].publication_id
         fields = (terms, offer.signed, offer.run.parameters, publication_id)
@@ -259,10 +261,17 @@ class RunServer:
             return await self._prepare_hold(offer._replace(terms=replace(terms, plan=None)))
         # A debit would fill the escrow window during the upload, which may even end too late.
         if self._uploader.needs_upload(len(candidate.partial)):
-            await self._uploader.start_upload(
-                terms.run_id, terms.researcher, candidate.partial
-            ).wait()
+            find_obstacle = functools.partial(self._find_final_obstacle, terms)
+            arguments = terms.run_id, terms.researcher, candidate.partial, find_obstacle
+            await self._uploader.start_upload(*arguments).wait()
+            if obstacle := find_obstacle():
+                return obstacle
         return Hold(get_unix_milliseconds(), *fields, candidate, self._queue.sender.id)
+
+    def _find_final_obstacle(self, terms: RunTerms) -> str | None:
+        """Return why a hold of a run would be declined now. A run with a debit has none."""
+        obstacle = self._state.release.find_obstacle(replace(terms, day=self._get_latest_day()))
+        return None if obstacle == release.NOT_READY else obstacle
 
     def _is_latency_bound(self) -> bool:
         is_distant = self._link.estimator.round_trip_seconds >= _MIN_EARLY_ROUND_TRIP_SECONDS

@@ -13,6 +13,8 @@ from dataclasses import dataclass, field
 from riverbend.owner.leader.hub_link import CALL_TIMEOUT_SECONDS, HubLink
 from riverbend.protocol import uploads
 from riverbend.system.retries import retry_while_unavailable
+from riverbend.transport.endpoint import Endpoint
+from riverbend.transport.group import Affinity
 
 
 @dataclass
@@ -20,13 +22,20 @@ class _Upload:
     researcher: str
     partial: bytes
     expiry_time: float
+    is_declined: Callable[[], object]
     key: bytes = field(default_factory=lambda: os.urandom(uploads.UPLOAD_KEY_BYTES))
     # The ciphertext exists from the first slice until the gateway has all of it.
     ciphertext: bytes = b""
-    offset: int = 0
+    # How many bytes each gateway has. A link that stalls makes calls move between them.
+    offsets: dict[Endpoint, int] = field(default_factory=dict)
     is_complete: bool = False
     # Set once it is complete or dropped.
     has_ended: asyncio.Event = field(default_factory=asyncio.Event)
+
+    def choose_gateway(self) -> tuple[Endpoint | None, int]:
+        """Return the gateway that has the most bytes, if possible a responsive one, and those."""
+        items = self.offsets.items()
+        return max(items, key=lambda item: (item[0].is_responsive, item[1]), default=(None, 0))
 
 
 class EnvelopeUploader:
@@ -51,13 +60,24 @@ class EnvelopeUploader:
         upload = self._uploads.get(run_id)
         return upload.key if upload and upload.is_complete and upload.partial == partial else b""
 
-    def start_upload(self, run_id: str, researcher: str, partial: bytes) -> asyncio.Event:
-        """Upload partial while its run is open, and return an event that the end of that sets."""
+    def find_gateway(self, run_id: str) -> Endpoint | None:
+        """Return where to send the key of a run's upload."""
+        upload = self._uploads.get(run_id)
+        return upload.choose_gateway()[0] if upload else None
+
+    def start_upload(
+        self,
+        run_id: str,
+        researcher: str,
+        partial: bytes,
+        is_declined: Callable[[], object] = lambda: False,
+    ) -> asyncio.Event:
+        """Upload partial until its run ends or is_declined, and return an event for the end."""
         upload = self._uploads.get(run_id)
         if not (upload and upload.partial == partial):
             self.drop_upload(run_id)
             expiry_time = self._link.expiry_times.get(run_id, 0.0)
-            upload = self._uploads[run_id] = _Upload(researcher, partial, expiry_time)
+            upload = self._uploads[run_id] = _Upload(researcher, partial, expiry_time, is_declined)
             if not self._is_sending:
                 self._is_sending = True
                 self._link.tasks.create_task(self._send_slices())
@@ -73,12 +93,13 @@ class EnvelopeUploader:
         now, estimator = self._link.get_time(), self._link.estimator
         for run_id, upload in list(self._uploads.items()):
             # The first slices can show that the link is fast.
-            is_needed = upload.offset or self.needs_upload(len(upload.partial))
-            if now >= upload.expiry_time or not is_needed:
+            is_needed = upload.offsets or self.needs_upload(len(upload.partial))
+            if now >= upload.expiry_time or not is_needed or upload.is_declined():
                 self.drop_upload(run_id)
 
         def rank_upload(upload: _Upload) -> tuple[bool, int]:
-            seconds = estimator.estimate_upload_seconds(len(upload.partial) - upload.offset)
+            _, offset = upload.choose_gateway()
+            seconds = estimator.estimate_upload_seconds(len(upload.partial) - offset)
             return now + seconds > upload.expiry_time, self._turn_numbers[upload.researcher]
 
         candidates = (upload for upload in self._uploads.values() if not upload.is_complete)
@@ -89,7 +110,7 @@ class EnvelopeUploader:
             self._slice_count += 1
             self._turn_numbers[upload.researcher] = self._slice_count
             await retry_while_unavailable(functools.partial(self._send_slice, upload))
-        self._is_sending = False
+        self._is_sending, self._link.estimator.slice_byte_count = False, 0
         self._turn_numbers.clear()
         self._on_upload()
 
@@ -97,15 +118,21 @@ class EnvelopeUploader:
         link, estimator = self._link, self._link.estimator
         upload.ciphertext = upload.ciphertext or uploads.encrypt_upload(upload.key, upload.partial)
         byte_count, started_at = estimator.compute_slice_bytes(), link.get_time()
-        data = upload.ciphertext[upload.offset : upload.offset + byte_count]
-        call = uploads.UploadSlice(uploads.compute_upload_id(upload.key), upload.offset, data)
-        # A hedge would reach a gateway that lacks the earlier slices, and so start again.
+        endpoint, offset = upload.choose_gateway()
+        data, affinity = upload.ciphertext[offset : offset + byte_count], Affinity(endpoint)
+        call = uploads.UploadSlice(uploads.compute_upload_id(upload.key), offset, data)
+        # A hedge would reach a gateway that lacks the earlier slices.
         expected_seconds = 2 * (
             estimator.estimate_upload_seconds(len(data)) + estimator.transit_seconds
         )
-        upload.offset = await link.call_once(call, CALL_TIMEOUT_SECONDS, expected_seconds)
+        estimator.slice_byte_count = len(data)
+        offset = await link.call_once(
+            call, CALL_TIMEOUT_SECONDS, expected_seconds, affinity=affinity
+        )
+        assert affinity.endpoint
+        upload.offsets[affinity.endpoint] = offset
         estimator.record_upload(len(data), link.get_time() - started_at, len(data) == byte_count)
-        if upload.offset >= len(upload.ciphertext):
+        if offset >= len(upload.ciphertext):
             upload.ciphertext, upload.is_complete = b"", True
             upload.has_ended.set()
             self._on_upload()
