@@ -7,17 +7,17 @@ A margin and a fit raised `OverloadedError` in place of ending without that hosp
 
 **Cause.** A check counts open runs at their full price until the hospital answers them, and it refused after a wait without an answer.
 
-**Fix.** The hub marks the open plain runs of a silent hospital. The check waits for them for the run's deadline, in which a restart or
-an election ends, and then submits the run. A hospital that stays down is excluded, as from any run.
+**First fix.** After a deadline of silence, the run was submitted to all of its hospitals. One that returned then debited either run first: a second independent model tester
+showed that it declined the earlier run, for which another hospital had paid. So only plain runs could be passed, and checked runs and fits still refused the later run.
 
-**Cost.** Near a limit, such a run takes two deadlines. If the hospital returns during the second, it can decline a run that the others pay for,
-as they would in its absence, or an earlier plain run.
+**Fix.** The check waits until the hospital has been silent for the run's whole deadline, in which a restart or an election ends. The reservation then names that hospital, and the
+admission excludes it as `deadline`. The hospital is never offered the run, so it cannot decline an earlier one for it, and every kind of run can be passed.
+The run's document is unchanged, so its key still names the same question.
 
-**What remains.** Earlier checked runs and fits still refuse the run, uncharged. The first fix passed checked runs too, and a second independent model tester
-showed the cost: after a pause of 14.5 s, the later run was debited first, and another hospital paid for the earlier one in vain.
-Leaving the dataset out would give the run's key another question than its repetition has.
+**Cost.** Near a limit, such a run waits one deadline, and lacks a hospital that returns just after it. The continuation of a fit is refused instead, uncharged, since that hospital has paid for a part.
 
-**Rejected.** Omitting a silent hospital's debits at once skips the check during every election.
+**Rejected.** Omitting a silent hospital's debits at once skips the check during every election. A hospital that debits in the hub's order would make a cheap run wait for
+another researcher's long scan, and cannot know of a fit's unsubmitted rounds.
 
-**Test.** The tests of a hospital that is down in `tests/promises/test_wasted_charges.py`, of which two are expected failures (the refusal, and the decline after a return), and
-`test_only_a_plain_run_is_stalled_at_a_silent_hospital` in `tests/hub/test_reservations.py`.
+**Test.** The tests of a hospital that is down in `tests/promises/test_wasted_charges.py`, and
+`test_a_run_passes_a_silent_hospital_only_without_it` in `tests/hub/test_reservations.py`.

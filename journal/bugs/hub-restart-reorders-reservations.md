@@ -4,14 +4,15 @@
 
 **Symptom.** A margin waited behind a fit. The hub's replicas restarted one at a time, and the margin was admitted. The hospital paid half of the fit, and declined the rest.
 
-**Cause.** Replicas keep [reservations](steps-pass-a-limit.md) in memory. A restarted one knew none, and then ranked them by the order of their renewals.
+**Cause.** Replicas kept [reservations](steps-pass-a-limit.md) in memory. A restarted one knew none, and then ranked them by the order of their renewals.
 
-**Fix.** A rank is the log index of the first command, and each renewal carries it. A replica that has just started delays its reply
-while a fit has an open round and no reservation, for at most 7.5 s.
+**First fix.** Each renewal carried its rank, and a replica that had just started delayed its replies for up to 7.5 s while a fit had an open round.
+That missed a fit between two rounds. It needed further rules for [outages](outage-expires-reservations.md) and [replays](replayed-round-loses-rank.md), and an independent
+model tester of the core then showed that a reboot still lost the rank of an interrupted run: the waiting margin was admitted, and declined after another hospital had paid.
 
-**Cost.** Checked runs at such a replica can wait that long once.
+**Fix.** Reservations are a table of the hub's state, from the first command until their run closes. An interrupted run keeps its row.
+A lease counts only the seconds in which a read barrier succeeds, and the leader commits its expiry. All the earlier rules are deleted.
 
-**What remains.** A fit that is between two rounds at that moment, or a margin that waits, is not counted until its next call.
+**Cost.** State format 5 has one more table. After a restart, a crashed client's reservation lasts another 15 s. While a reservation exists, each replica passes one read barrier a second.
 
-**Test.** `test_reservations_keep_their_order_across_a_restart` in `tests/hub/test_reservations.py`.
-`tests/hub/test_reservation_gaps.py` shows the fit between two rounds as an expected failure, after a restart and after an outage that exceeds the lease.
+**Test.** `tests/hub/test_reservation_gaps.py`, and `test_reservations_keep_their_order_across_a_restart` in `tests/hub/test_reservations.py`.

@@ -8,8 +8,7 @@ Both leases expired during the outage. If the margin renewed first, it saw no fi
 
 ## Fix
 
-A replica also waits, for at most 7.5 s, if a lease has expired and it has applied no reservation for half a lease. A checked run can so wait once after the client of a fit has died.
-As after a restart, a fit that is between two rounds is not counted until its next call.
+A first fix delayed replies after an outage, and missed a fit between two rounds. A lease now [runs only while the hub is available](hub-restart-reorders-reservations.md).
 
 ## Test
 

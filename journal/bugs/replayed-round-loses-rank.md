@@ -4,15 +4,11 @@ An independent model tester of charges found it on real processes. A hospital wa
 
 ## Cause
 
-A replica skips replayed [reservations](hub-restart-reorders-reservations.md), so it ranked a replayed admission after the last of them, and thus after the waiting margin. A renewal restores only the rounds without a run.
+A replica skipped replayed [reservations](hub-restart-reorders-reservations.md), so it ranked a replayed admission after the last of them, and thus after the waiting margin. A renewal restores only the rounds without a run.
 
 ## Fix
 
-A replayed admission has rank 0, as a run from a snapshot has.
-
-## Cost
-
-At that replica, a waiting run also counts the replayed open runs that had followed it.
+A first fix gave a replayed admission rank 0. Ranks are now [part of the hub's state](hub-restart-reorders-reservations.md), so a replay gives the same ones.
 
 ## Test
 

@@ -1,15 +1,15 @@
-# After a restart of the hub, a down hospital's plain runs block checked runs (open)
+# After a restart of the hub, a down hospital's plain runs block checked runs
 
 An independent model tester of charges found it on real processes. A margin and a fit were refused, uncharged, in 2 of 2 attempts.
 
 ## Cause
 
-A replica knows that a run [had no check](down-hospital-blocks-checked-runs.md) only if it saw the admission live. It takes any other run for a checked one, which avoids a wasted charge.
+A replica knew that a run [had no check](down-hospital-blocks-checked-runs.md) only if it saw the admission live. It took any other run for a checked one, which avoided a wasted charge.
 
 ## Fix
 
-None was attempted. The admission would have to store whether the run was checked.
+The hub no longer needs the distinction: a run may pass any open run of a silent hospital, [without that hospital](down-hospital-blocks-checked-runs.md).
 
 ## Test
 
-`test_a_plain_run_at_a_silent_hospital_is_stalled_after_a_restart` in `tests/hub/test_reservations.py` is expected to fail. Its fix also changes the case `unknown` of `test_only_a_plain_run_is_stalled_at_a_silent_hospital`.
+`test_a_run_passes_a_silent_hospital_only_without_it` in `tests/hub/test_reservations.py`.

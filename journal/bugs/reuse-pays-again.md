@@ -16,6 +16,7 @@ So it has at most two lists of values, and may use eight draws like any other. T
 **Cost.** The mean is rounded twice, which adds a variance of at most 1/12. The leader computes it in a thread. An audit holds each large Gaussian draw in memory.
 
 **What remains.** A result has at most 16 million values. If two lists from each dataset pass that, as with 33 datasets of 250,000 values, the run pays in full.
+A relative margin planned such steps as increments, and now plans them at their full price. One list for the stored and the new draws would hide the new draw, which the audit and later reuse read from that partial.
 
 **Test.** `test_a_run_waits_for_the_scan_of_an_equal_run_without_reuse`, `test_a_more_precise_reserve_goes_to_the_researcher_whose_caps_count_it`,
 `test_refinements_of_the_largest_table_pay_only_the_difference` and `tests/audit/test_merged_draws.py`.

@@ -18,13 +18,12 @@ the runs that precede it waits for them, which refuses nothing that can be paid.
 The first version knew only the checked runs of its own client. Now a check commits a reservation at the hub, whose log
 orders all of them. The reply has the reported budgets and the totals of the earlier reservations and open runs, plain
 ones included. The hub need not know what a hospital will reuse: the totals are full prices, and only cause a wait. A
-fit reserves all of its unpaid rounds. Replicas keep reservations in memory, with a lease of 15 s that the client renews.
+fit reserves all of its unpaid rounds. The hub [stores reservations](hub-restart-reorders-reservations.md), with a lease of 15 s that the client renews.
 
 **Cost.** A checked run takes one more commit at the hub, and a fit two. Near a limit, `submit_run` waits for earlier
 runs of any researcher, and raises `OverloadedError` if none is answered for its deadline plus one lease.
 
-**What remains.** A plain run has no check, so one that is submitted later can be debited first. A hub replica that has
-just restarted [lacks the reservations](hub-restart-reorders-reservations.md) until their renewal.
+**What remains.** A later plain run [waits for a fit](plain-run-takes-budget-of-fit.md), but can be debited before a single checked run.
 
 **Rejected.** Subtracting the open runs without waiting counts a run twice once its debit is reported, and refuses runs
 that fit. A check inside the admission needs no further commit, but cannot cover a fit between two rounds, and would

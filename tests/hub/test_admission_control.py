@@ -14,6 +14,7 @@ from riverbend.hub.admission import (
     Undecided,
 )
 from riverbend.node.counts import decrement_count
+from riverbend.protocol.budgets import BudgetStatus, Policy
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.hub_calls import OwnerLoad
 from tests.hub.harness import build_run
@@ -261,7 +262,27 @@ def test_a_run_counts_once_while_its_reply_or_its_hedged_copy_is_outstanding():
     assert hub.assess_run() is None
 
 
-def test_a_serial_queue_refuses_no_check_and_states_when_it_has_room():
+def set_escrow_allowance(monkeypatch, allowance):
+    budget = BudgetStatus("a/visits", 2027, Policy(escrow_allowance=allowance))
+    monkeypatch.setattr("riverbend.hub.admission.find_budget", lambda *_: budget)
+
+
+@pytest.mark.parametrize(
+    ("allowance", "open_count", "milliseconds", "is_delayed"),
+    [(0, 59, 250, False), (0, 60, 250, True), (None, 60, 250, False), (0, 7, 60_000, False)],
+)
+def test_an_unmeasured_serial_queue_only_delays_the_runs_of_its_dataset(
+    monkeypatch, allowance, open_count, milliseconds, is_delayed
+):
+    set_escrow_allowance(monkeypatch, allowance)
+    hub = Hub()
+    hub.add_runs(open_count)
+    hub.loads["a"] = OwnerLoad(serial_milliseconds=milliseconds)
+    assert isinstance(hub.assess_run(), Undecided if is_delayed else type(None))
+
+
+def test_a_serial_queue_refuses_no_check_and_states_when_it_has_room(monkeypatch):
+    set_escrow_allowance(monkeypatch, 0)
     hub = Hub()
     hub.add_runs(100)
     hub.loads["a"] = OwnerLoad(serial_run_count=100, serial_milliseconds=250)

@@ -3,7 +3,15 @@
 import pytest
 from msgspec.structs import replace
 
-from riverbend import OverloadedError
+from riverbend import ConflictError, OverloadedError
+from riverbend.client.affordability import RunPricing
+from riverbend.client.run_sender import list_contested_datasets
+from riverbend.owner.state import release
+from riverbend.privacy import pacing
+from riverbend.protocol.budgets import UNITS_PER_SHARE, BudgetStatus, Policy
+from riverbend.protocol.documents import RequestDocument, RunDocument, compute_request_id
+from riverbend.protocol.encoding import decode, encode
+from riverbend.protocol.hub_calls import ResumeRun, SubmitRequest
 from riverbend.protocol.reservations import RESERVATION_LEASE_SECONDS, EpsilonTotals, ReserveDebits
 from tests.hub.test_reservations import (
     DATASETS,
@@ -12,6 +20,7 @@ from tests.hub.test_reservations import (
     reserve_debits,
     start_round,
 )
+from tests.owner.state_harness import UNIT
 
 
 @pytest.mark.parametrize("fault", [None, "restart", "outage", "pause"])
@@ -73,3 +82,66 @@ def test_runs_past_the_spare_epsilon_of_a_fit_need_a_reservation(network, limit)
         network.start_run(key)
     network.call(replace(call, datasets=[]))
     network.start_run("second")
+
+
+def test_interrupted_run_keeps_its_rank_until_its_resumption_ends(network):
+    other_id = network.request_id
+    network.submit_request("ab", max_runs=1)
+    reserve_debits(network, network.integrate().request_id, {"key": 10**6})
+    run = network.start_run()
+    assert reserve_debits(network, other_id, {"later": 1})
+    commands = network.hub.replica.commands
+    network.reboot()
+    network.hub.replica.commands[:0] = commands
+    network.sync("ab")
+    assert list(reserve_debits(network, other_id, {"later": 1})) == DATASETS
+    network.call(ResumeRun(decode(run.payload, RunDocument).compute_id()))
+    network.a.claim(run)
+    assert list(reserve_debits(network, other_id, {"later": 1})) == DATASETS[1:]
+
+
+def test_paced_run_waits_if_it_would_lower_the_limit_below_an_earlier_run(network):
+    request = decode(network.request.payload, RequestDocument)
+    request = replace(request, draft=replace(request.draft, paced=True, max_runs=10))
+    network.request = network.rika.sign("request", encode(request))
+    request_id = network.request_id = compute_request_id(network.request.payload)
+    network.call(SubmitRequest(network.request))
+    network.integrate()
+    policy = Policy(budget=1000 * UNIT, paced_share=UNITS_PER_SHARE // 2)
+    budget = pacing.create_budget("a/visits", 2027, policy)
+    network.a.report(budgets=[budget])
+    run_limit = pacing.compute_run_limit(budget)
+    pricing, later_epsilon = RunPricing(request_id, request, "rika"), run_limit * 9 // 10
+    for epsilon, expected in ((run_limit // 2, []), (run_limit * 995 // 1000, ["a/visits"])):
+        reserve_debits(network, request_id, {"earlier": epsilon})
+        reservation = network.call(ReserveDebits(request_id, {"later": later_epsilon}, DATASETS))
+        assert list_contested_datasets(pricing, reservation, [later_epsilon]) == expected
+        network.hub.run_for(RESERVATION_LEASE_SECONDS + 2)
+
+
+def test_round_whose_debit_was_refunded_is_retried(network):
+    other_id, rounds = network.request_id, integrate_model(network)
+    reserve_debits(network, network.request_id, dict(rounds))
+    for key, epsilon in rounds:
+        network.b.claim(run := start_round(network, key, epsilon))
+        if key != rounds[-1][0]:
+            network.a.claim(run)
+    network.a.decline(run, release.ANSWERED)
+    assert list(reserve_debits(network, other_id, {"later": 1})) == DATASETS[:1]
+
+
+def test_run_of_a_pending_request_is_refused_as_such_during_a_fit(network):
+    rounds = integrate_model(network)
+    reserve_debits(network, network.request_id, dict(rounds))
+    network.submit_request("ab", max_runs=10)
+    with pytest.raises(ConflictError):
+        network.start_run()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a fit has spare epsilon")
+def test_plain_run_takes_nothing_that_a_single_checked_run_has_reserved(network):
+    network.submit_request("ab", max_runs=10)
+    network.a.report(budgets=[BudgetStatus("a/visits", 2027, Policy(budget=10**6))])
+    reserve_debits(network, network.integrate().request_id, {"checked": 10**6})
+    with pytest.raises(OverloadedError):
+        network.start_run("plain")

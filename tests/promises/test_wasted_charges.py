@@ -7,16 +7,20 @@ import datetime
 from decimal import Decimal
 
 import pytest
+from msgspec.structs import replace
 
 from riverbend import ConflictError, InvalidRequestError, OverloadedError, UnavailableError
 from riverbend.audit.export import export_ledger
 from riverbend.audit.verify import verify_export
 from riverbend.client import affordability, run_sender
+from riverbend.client.accuracy_plans import RefinementPlan
 from riverbend.client.asynchronous import AsyncClient
 from riverbend.client.result_store import ResultStore
+from riverbend.model.epsilon import parse_epsilon
 from riverbend.owner.state.cap_usage import MAX_LISTED_KEY_COUNT
 from riverbend.protocol.documents import compute_run_id
 from riverbend.protocol.hub_calls import OWNER_SILENCE_SECONDS
+from riverbend.protocol.reservations import ReserveDebits
 from tests.cli import conftest as cli_fixtures
 from tests.cli.test_interrupted_spending import LOGISTIC
 from tests.console.studies import approve_study, interrupt_fit, stop_groups, submit_study
@@ -84,8 +88,9 @@ def test_laplace_refinement_stays_within_a_cap(cluster, rika, owner):
     assert f"epsilon {total:f} per patient" in rika.build_report(result.run.id).methods
 
 
-def test_gaussian_refinement_stays_within_a_cap(create_cluster):
-    cluster = create_cluster(
+@pytest.fixture(scope="module")
+def zcdp_cluster(create_module_cluster):
+    cluster = create_module_cluster(
         hospital_count=2, row_counts=[20_000] * 2, budget=10, keeps_results=True
     )
     with cluster.connect("hospital-02-owner-1") as owner:
@@ -93,8 +98,58 @@ def test_gaussian_refinement_stays_within_a_cap(create_cluster):
     with cluster.connect("rika") as rika, cluster.connect("hospital-01-owner-1") as owner:
         owner.set_policy(DATASETS[0], accountant="zcdp")
         wait_until(lambda: {item.budget.accountant for item in rika.list_datasets()} == {"zcdp"})
-        result, request = refine_to_the_limit(cluster, rika, owner, noise="gaussian")
-        assert_all_steps_count(rika, owner, result, request)
+    return cluster
+
+
+@pytest.fixture
+def zcdp_clients(zcdp_cluster):
+    with zcdp_cluster.connect("rika") as rika, zcdp_cluster.connect("hospital-01-owner-1") as owner:
+        yield rika, owner
+        owner.set_policy(DATASETS[0], request_cap="default")
+
+
+def test_gaussian_refinement_stays_within_a_cap(zcdp_cluster, zcdp_clients):
+    result, request = refine_to_the_limit(zcdp_cluster, *zcdp_clients, noise="gaussian")
+    assert_all_steps_count(*zcdp_clients, result, request)
+
+
+def test_refinement_without_room_for_two_draws_is_planned_at_its_full_price(
+    zcdp_cluster, zcdp_clients, monkeypatch
+):
+    plans, record_result = [], RefinementPlan.record_result
+    monkeypatch.setattr("riverbend.protocol.values.MAX_RESULT_VALUE_COUNT", len(DATASETS))
+
+    def record_plan(plan, *arguments):
+        plans.append(plan)
+        record_result(plan, *arguments)
+
+    monkeypatch.setattr(RefinementPlan, "record_result", record_plan)
+    request = approve_request(zcdp_cluster, zcdp_clients[0], noise="gaussian")
+    zcdp_clients[0].execute_run(request.id, relative_margin=0.1)
+    assert plans[0]._extend_draw(stored=3, limit=4) == 4
+
+
+@pytest.mark.parametrize("is_free", [False, True])
+def test_refinement_waits_for_an_earlier_run_unless_it_is_free(zcdp_cluster, zcdp_clients, is_free):
+    rika, owner = zcdp_clients
+    sql = f"{COUNT_SQL} WHERE age > {10 + is_free}"
+    request = approve_request(zcdp_cluster, rika, noise="gaussian", shared=True, sql=sql)
+    paid = rika.execute_run(request.id, epsilon="0.4").charges["hospital-01"]
+    # The increment from 0.4 to 0.447 costs a quarter of that, as a run at 0.2 does.
+    set_request_cap(owner, rika, round(paid * Decimal("1.35"), 6))
+    margin = float(rika.quote_margin(request.id, 1000).epsilon) * 1000 / (0.3 if is_free else 0.447)
+    client = rika.asynchronous
+
+    async def refine_behind_reservation():
+        call = ReserveDebits(request.id, {"earlier": parse_epsilon("0.2")}, DATASETS)
+        await client.call_hub(call)
+        task = asyncio.create_task(client.submit_run(request.id, margin=margin))
+        done, _ = await asyncio.wait([task], timeout=10 if is_free else 2)
+        await client.call_hub(replace(call, datasets=[]))
+        return bool(done), await task
+
+    is_immediate, run = rika.run_coroutine(refine_behind_reservation())
+    assert is_immediate == is_free and not rika.wait_for_result(run.id).excluded
 
 
 @pytest.mark.parametrize("has_stored_report", [True, False])

@@ -252,3 +252,32 @@ def test_a_backlog_at_an_allowance_of_zero_refuses_no_other_researcher(scenario)
         assert scenario.get_answer(run_id) == "delivered"
     workload.researchers = researchers
     assert set(map(scenario.wait_for_answer, backlog_ids)) == {"delivered"}
+
+
+def test_an_old_backlog_at_an_allowance_of_zero_makes_no_admitted_run_late(scenario):
+    set_budget(scenario, 1000)
+    scenario.set_policy(escrow_allowance=0)
+    delay_reports(scenario, 0.2)
+    workload, run_ids = scenario.workload, []
+    researchers = workload.researchers
+    workload.researchers = researchers[:1]
+    backlog_ids = start_runs(scenario, 60, deadline_seconds=60)
+    workload.researchers = researchers[1:]
+    for _ in range(20):
+        scenario.simulation.run_for(2)
+        run_ids += start_runs(scenario, 1, deadline_seconds=5)
+    workload.researchers = researchers
+    scenario.simulation.run_for(20)
+    assert set(map(scenario.get_answer, backlog_ids + run_ids)) == {"delivered"}
+
+
+def test_an_allowance_of_zero_gets_only_the_part_of_a_sudden_burst_that_it_can_commit(scenario):
+    set_budget(scenario, 1000)
+    delay_reports(scenario, 0.1)
+    scenario.set_policy(escrow_allowance=0)
+    assert scenario.execute_run() == "delivered"
+    run_ids = start_runs(scenario, 80, deadline_seconds=10)
+    scenario.simulation.run_for(30)
+    admitted_ids = [run_id for run_id in run_ids if run_id in scenario.checker.hub.answers]
+    assert set(map(scenario.get_answer, admitted_ids)) == {"delivered"}
+    assert len(admitted_ids) >= 15

@@ -25,6 +25,7 @@ from riverbend.protocol.documents import (
     generate_idempotency_key,
     get_owner,
 )
+from riverbend.protocol.values import count_max_draws
 from riverbend.system.errors import (
     ConflictError,
     InvalidRequestError,
@@ -135,7 +136,11 @@ class AccuracyClient(ResearcherClient):
         if not earlier_epsilons:
             _check_first_step(request, affordable_epsilon, limit.source)
         affordable_epsilon = max([affordable_epsilon, *earlier_epsilons])
-        plan = RefinementPlan(targets, affordable_epsilon, reuse and release.is_gaussian)
+        dataset_count = len(request.document.draft.datasets if datasets is None else datasets)
+        # A result at its size limit has no room for a stored draw beside the new one.
+        may_add_draw = count_max_draws(release.value_count, max(dataset_count, 1)) > 1
+        is_refinable = reuse and release.is_gaussian and may_add_draw
+        plan = RefinementPlan(targets, affordable_epsilon, is_refinable)
         steps: list[Result] = []
 
         async def execute_next_step() -> Result:

@@ -5,7 +5,7 @@ import collections
 import contextlib
 import functools
 import time
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -16,11 +16,13 @@ from riverbend.model.design import FIT_ROUND
 from riverbend.model.request_file import (
     parse_dataset_names,
 )
+from riverbend.privacy import pacing
 from riverbend.protocol import documents, hub_calls
 from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.fits import is_counted_run
 from riverbend.protocol.reservations import (
+    FREE,
     NEEDS_RESERVATION_MESSAGE,
     RESERVATION_LEASE_SECONDS,
     EpsilonTotals,
@@ -44,18 +46,46 @@ _LIST_TIMEOUT_SECONDS = 5.0
 _MAX_SPARE_EPSILON = 2**50
 
 
+def _iterate_remainders(
+    pricing: RunPricing, reservation: Reservation
+) -> Iterator[tuple[BudgetStatus, BudgetStatus, list[OpenDebits]]]:
+    """Yield each reported budget, what its open debits may leave of it, and those."""
+    for budget in (status.budget for status in reservation.datasets):
+        debits = [item for item in reservation.open_debits if item.dataset == budget.dataset]
+        yield budget, functools.reduce(pricing.add_open_debits, debits, budget), debits
+
+
 def list_contested_datasets(
     pricing: RunPricing, reservation: Reservation, epsilons: Sequence[int]
 ) -> list[str]:
-    """Return the datasets that can pay for epsilons now, but may not after the earlier runs."""
+    """Return the datasets that can pay for epsilons now, but may not beside the earlier runs."""
     names = []
-    for budget in (status.budget for status in reservation.datasets):
-        debits = [item for item in reservation.open_debits if item.dataset == budget.dataset]
-        if debits and not pricing.find_decline(budget, epsilons):
-            remainder = functools.reduce(pricing.add_open_debits, debits, budget)
-            if pricing.find_decline(remainder, epsilons):
-                names.append(budget.dataset)
+    for budget, remainder, debits in _iterate_remainders(pricing, reservation):
+        if not debits or pricing.find_decline(budget, epsilons):
+            continue
+        # Each paced debit lowers the limit of one run, also for an earlier run that it overtakes.
+        paced_charge = pricing.compute_charge(budget, *epsilons) if pricing.is_paced(budget) else 0
+        run_limit = pacing.compute_run_limit(pacing.add_paced_charge(remainder, paced_charge))
+        displaces_run = paced_charge and any(item.max_paced_charge > run_limit for item in debits)
+        if displaces_run or pricing.find_decline(remainder, epsilons):
+            names.append(budget.dataset)
     return names
+
+
+def _list_increment_datasets(
+    pricing: RunPricing, reservation: Reservation, run: RunDocument
+) -> list[str]:
+    """Return the datasets that can pay at most a part of run, from a limit that others lower."""
+    request = pricing.request
+    if not (request.release.is_gaussian and run.allows_reuse(bool(request.draft.shared))):
+        return []
+    return [
+        budget.dataset
+        for budget, remainder, _ in _iterate_remainders(pricing, reservation)
+        if pricing.find_limit(remainder).charge < pricing.find_limit(budget).charge
+        and pricing.find_decline(budget, [run.epsilon])
+        and not request.draft.statistic.model
+    ]
 
 
 def compute_spare_epsilon(
@@ -63,9 +93,7 @@ def compute_spare_epsilon(
 ) -> int:
     """Return over half of the most epsilon that later runs can spend beside epsilons."""
     spare_epsilon = _MAX_SPARE_EPSILON
-    for budget in (status.budget for status in reservation.datasets):
-        debits = [item for item in reservation.open_debits if item.dataset == budget.dataset]
-        remainder = functools.reduce(pricing.add_open_debits, debits, budget)
+    for budget, remainder, _ in _iterate_remainders(pricing, reservation):
         # Such a dataset takes no part in the fit.
         if pricing.find_decline(remainder, epsilons):
             continue
@@ -199,7 +227,11 @@ class RunSender(RunReader):
         timeout_seconds = deadline_seconds + RESERVATION_LEASE_SECONDS
         wait_end_time, stall_times = None, dict[str, float]()
         progress_time, previous_debits = time.monotonic(), reservation.open_debits
-        while names := list_contested_datasets(pricing, reservation, epsilons):
+        check_reasons: dict[str, str] = {}
+        while names := [
+            *list_contested_datasets(pricing, reservation, epsilons),
+            *await self._list_contested_increments(run, reservation, check_reasons),
+        ]:
             now = time.monotonic()
             stalled_names = (item.dataset for item in reservation.open_debits if item.is_stalled)
             stall_times = {name: stall_times.get(name, now) for name in stalled_names}
@@ -220,6 +252,19 @@ class RunSender(RunReader):
             if reservation.open_debits != previous_debits:
                 progress_time, previous_debits = wait_end_time, reservation.open_debits
         return reservation, (), wait_end_time
+
+    async def _list_contested_increments(
+        self, run: RunDocument, reservation: Reservation, check_reasons: dict[str, str]
+    ) -> list[str]:
+        """Only a hospital knows the price of a refinement, so any earlier run may leave too little.
+
+        check_reasons keeps the answers of _execute_check, so that each hospital is asked once.
+        """
+        names = _list_increment_datasets(await self._load_pricing(run.request_id), reservation, run)
+        if unchecked_names := [name for name in names if name not in check_reasons]:
+            check_reasons |= dict.fromkeys(unchecked_names, "")
+            check_reasons |= await self._execute_check(run, unchecked_names)
+        return [name for name in names if check_reasons[name] == documents.AFFORDABLE]
 
     async def _list_active_datasets(
         self, request_id: str, datasets: Sequence[str] | None
@@ -279,7 +324,7 @@ class RunSender(RunReader):
         ]
 
     async def _execute_check(self, run: RunDocument, datasets: list[str]) -> dict[str, str]:
-        """Return AFFORDABLE or the exceeded limit, by dataset, if its hospital states either."""
+        """Return AFFORDABLE, FREE or the exceeded limit, by dataset, if its hospital states one."""
         check = replace(
             run,
             idempotency_key=documents.generate_idempotency_key(),
@@ -291,5 +336,5 @@ class RunSender(RunReader):
         await self._send_run(check, time.monotonic(), is_key_new=True)
         excluded = (await self.wait_for_result(check.compute_id())).excluded
         reasons = {name: excluded.get(documents.get_owner(name), "") for name in datasets}
-        known_reasons = (documents.AFFORDABLE, *_LIMIT_REASONS)
+        known_reasons = (documents.AFFORDABLE, FREE, *_LIMIT_REASONS)
         return {name: reason for name, reason in reasons.items() if reason in known_reasons}

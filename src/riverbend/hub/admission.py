@@ -11,11 +11,12 @@ import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
+from riverbend.hub.reservations import find_budget
 from riverbend.hub.state.commands import Admission
 from riverbend.hub.state.machine import HubState
+from riverbend.hub.state.reservations import decode_document
 from riverbend.node.counts import decrement_count
-from riverbend.protocol.documents import RunDocument
-from riverbend.protocol.encoding import Signed, decode
+from riverbend.privacy.charges import compute_window
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.errors import OverloadedError
 
@@ -42,6 +43,8 @@ _BACKLOG_SECONDS = 0.25
 # Up to this many runs wait for one owner at one machine, for this long, before any is refused.
 MAX_DELAYED_RUN_COUNT = 300
 _MAX_DELAY_SECONDS = 5.0
+# An owner with an escrow window of 0 needs about this many runs to measure its rate.
+_UNTIMED_SERIAL_RUN_COUNT = 8
 _MIN_RETRY_SECONDS, _DEFAULT_RETRY_SECONDS, _MAX_RETRY_SECONDS = 0.1, 1.0, 60.0
 
 
@@ -84,7 +87,7 @@ def _is_check(run: Admission) -> bool:
     """A check or a key's binding awaits no scan and no debit, so no queue makes it late."""
     if run.is_counted:
         return False
-    return bool(decode(decode(run.signed, Signed).payload, RunDocument).is_check)
+    return bool(decode_document(run.signed).is_check)
 
 
 class AdmissionControl:
@@ -174,8 +177,8 @@ class AdmissionControl:
         # Owners share their workers equally among researchers, so this many runs can precede run.
         fair_count = (own_count + 1) * (len(runs.running_counts) + 1)
         for owner in run.owners:
-            if overload := self._assess_serial_queue(owner, fair_count, run):
-                return overload
+            if obstacle := self._assess_serial_queue(owner, fair_count, run):
+                return obstacle
         free_count = min(config.max_open_runs_per_owner, _TIMED_RUN_COUNT)
         if len(runs.running) + len(self._reserved_runs) < free_count:
             return None
@@ -188,26 +191,35 @@ class AdmissionControl:
         overload = next((item for item in obstacles if isinstance(item, Overload)), None)
         return overload or next(filter(None, obstacles), None)
 
-    def _assess_serial_queue(self, owner: str, fair_count: int, run: Admission) -> Overload | None:
+    def _assess_serial_queue(
+        self, owner: str, fair_count: int, run: Admission
+    ) -> Overload | Undecided | None:
         """An escrow window of 0 can make even a few runs late, however fast they are computed."""
         load = self._state.owner_loads.get(owner)
-        if not (load and load.serial_run_count) or self._is_silent(owner):
+        if not (load and load.serial_milliseconds) or self._is_silent(owner):
             return None
         open_count = len(self._state.runs.inboxes[owner]) + self._owner_counts[owner]
-        # Far more open runs than it has reported are of another dataset, or are not computed yet.
-        rank = min(
-            open_count + 1, 2 * load.serial_run_count, max(fair_count, load.serial_overdue_count)
-        )
-        seconds = rank * load.serial_milliseconds / 1000
-        excess_seconds = seconds - DEADLINE_SHARE * run.deadline_milliseconds / 1000
-        if excess_seconds <= 0 or _is_check(run):
+        rank = min(open_count + 1, max(fair_count, load.serial_overdue_count))
+        # In a burst, each other machine may have proposed as many runs as this one.
+        max_rank = rank + self._owner_counts[owner] * (self._count_machines() - 1)
+        timely_count = DEADLINE_SHARE * run.deadline_milliseconds / load.serial_milliseconds
+        if max_rank <= timely_count or _is_check(run) or not self._is_serial(owner, run):
             return None
+        # Far more open runs than it has reported are free, of another dataset or not computed yet.
+        if (rank := min(rank, 2 * load.serial_run_count)) <= timely_count:
+            return Undecided() if max_rank > _UNTIMED_SERIAL_RUN_COUNT else None
+        seconds = rank * load.serial_milliseconds / 1000
         cause = (
             f"{owner} has an escrow_allowance of 0, and needs about {seconds:.0f} s for the runs "
             "before this one"
         )
-        rate = 1000 / load.serial_milliseconds
-        return Overload(cause, None, excess_seconds * rate, rate)
+        return Overload(cause, None, rank - timely_count, 1000 / load.serial_milliseconds)
+
+    def _is_serial(self, owner: str, run: Admission) -> bool:
+        """Tell whether the reported escrow window of run's dataset at owner is 0."""
+        dataset = decode_document(run.signed).datasets[run.owners.index(owner)]
+        budget = find_budget(self._state, dataset)
+        return bool(budget and not compute_window(budget))
 
     def _assess_owner(
         self, owner: str, open_count: int, own_count: int, fair_count: int, run: Admission

@@ -11,6 +11,7 @@ import heapq
 import itertools
 import math
 from collections.abc import Awaitable, Callable, Coroutine, Iterator
+from fractions import Fraction
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
@@ -25,6 +26,7 @@ from riverbend.hub.state.run import Run
 from riverbend.hub.sync_window import wait_for_access
 from riverbend.model.design import split_epsilon
 from riverbend.node.store import Command
+from riverbend.privacy import accountant, charges, pacing
 from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.documents import RequestDocument, compute_run_id, get_owner
 from riverbend.protocol.encoding import decode
@@ -34,7 +36,7 @@ from riverbend.protocol.reservations import (
     OpenDebits,
     ReserveDebits,
 )
-from riverbend.system.errors import InvalidRequestError, UnavailableError
+from riverbend.system.errors import InvalidRequestError, RiverbendError
 from riverbend.transport.identity import Identity
 
 _TICK_SECONDS = 1.0
@@ -55,6 +57,14 @@ class _RequestTerms(NamedTuple):
     datasets: frozenset[str]
     is_paced: bool
     is_library: bool
+    squared_shares: Fraction
+
+
+def find_budget(state: HubState, dataset: str) -> BudgetStatus | None:
+    """Return what the hospital of dataset has last reported."""
+    state.owners.save_changes()
+    encoded = state.store.fetch_value("SELECT budget FROM budgets WHERE dataset = ?", dataset)
+    return decode(encoded, BudgetStatus) if encoded else None
 
 
 def _sum_epsilons(debits: list[_Debit]) -> int:
@@ -103,10 +113,11 @@ class ReservationTable:
         self._load_terms = functools.lru_cache(8192)(self._read_terms)
 
     def _read_terms(self, request_id: str) -> _RequestTerms:
-        draft = decode(self._listings.load_document(request_id).payload, RequestDocument).draft
+        request = decode(self._listings.load_document(request_id).payload, RequestDocument)
+        draft, squared_shares = request.draft, accountant.sum_squared_shares(request.release)
         flags = bool(draft.paced), bool(draft.all_researchers)
         epsilons = split_epsilon(draft.statistic, draft.epsilon)
-        return _RequestTerms(epsilons, frozenset(draft.datasets), *flags)
+        return _RequestTerms(epsilons, frozenset(draft.datasets), *flags, squared_shares)
 
     def record_run_change(self, run: Run) -> None:
         """Note that run has entered a phase."""
@@ -127,7 +138,7 @@ class ReservationTable:
         """Ticks are counted, since the clock also advances while this process is paused."""
         while self._state.reservations.rows:
             await asyncio.sleep(_TICK_SECONDS)
-            with contextlib.suppress(UnavailableError):
+            with contextlib.suppress(RiverbendError):
                 await self._replica.read_barrier()
                 ages = self._lease_ages = {
                     run_id: self._lease_ages.get(run_id, 0.0) + _TICK_SECONDS
@@ -191,8 +202,12 @@ class ReservationTable:
         table = self._state.reservations
         # By request and the researcher for whom max_runs counts, and then by reservation.
         groups = collections.defaultdict[tuple[str, str], dict[int, list[_Debit]]](dict)
-        for other in map(table.rows.__getitem__, table.list_leased_ids()):
-            if other.rank < rank:
+        # An interrupted run has already counted toward max_runs.
+        admitted_ranks = set[int]()
+        for run_id in table.list_leased_ids():
+            if (other := table.rows[run_id]).rank < rank:
+                if run_id in self._state.runs.unfinished:
+                    admitted_ranks.add(other.rank)
                 datasets = frozenset(other.datasets)
                 debit = _Debit(other.researcher, other.request_id, other.epsilon, datasets)
                 is_library = self._load_terms(debit.request_id).is_library
@@ -201,8 +216,10 @@ class ReservationTable:
         for (request_id, researcher), reservations in groups.items():
             quota = self._state.requests.load_quota(request_id)
             round_count = len(self._load_terms(request_id).epsilons)
-            started = [debits for debits in reservations.values() if len(debits) < round_count]
-            unstarted = [debits for debits in reservations.values() if len(debits) == round_count]
+            started, unstarted = list[list[_Debit]](), list[list[_Debit]]()
+            for key, debits in reservations.items():
+                is_started = len(debits) < round_count or key in admitted_ranks
+                (started if is_started else unstarted).append(debits)
             unused_count = quota.max_runs - quota.get_run_count(researcher)
             largest = heapq.nlargest(unused_count, unstarted, key=_sum_epsilons)
             for debit in itertools.chain(*started, *largest):
@@ -236,24 +253,37 @@ class ReservationTable:
             is_same_researcher = debit.researcher == reserved.researcher
             is_paced = self._load_terms(debit.request_id).is_paced
             groups[dataset, is_same_request, is_same_researcher, is_paced].append(debit)
+        budgets = {name: find_budget(self._state, name) for name in {key[0] for key in groups}}
         return [
             OpenDebits(
                 *key,
                 run_count=len(debits),
                 epsilon_sum=_sum_epsilons(debits),
                 epsilon_norm=math.isqrt(sum(debit.epsilon**2 for debit in debits) - 1) + 1,
-                max_charge=self._sum_caps(key[0], debits),
+                max_charge=self._sum_caps(budgets[key[0]], debits),
                 is_stalled=self._is_silent(get_owner(key[0])),
+                max_paced_charge=self._find_max_paced_charge(budgets[key[0]], debits),
             )
             for key, debits in sorted(groups.items())
         ]
 
-    def _sum_caps(self, dataset: str, debits: list[_Debit]) -> int | None:
-        """Return the most that the reported caps let debits take from dataset, if they limit it."""
-        query = "SELECT budget FROM budgets WHERE dataset = ?"
-        if not (encoded := self._state.store.fetch_value(query, dataset)):
+    def _find_max_paced_charge(self, budget: BudgetStatus | None, debits: list[_Debit]) -> int:
+        """A run past the limit is declined in any order, unless reuse lowers its price."""
+        is_paced = self._load_terms(debits[0].request_id).is_paced
+        if not (is_paced and budget and (limit := pacing.compute_run_limit(budget))):
+            return 0
+        costs = (
+            accountant.compute_cost(budget.policy, epsilon, self._load_terms(key).squared_shares)
+            for key, epsilon in {(debit.request_id, debit.epsilon) for debit in debits}
+        )
+        amounts = (charges.compute_charge(budget, cost).epsilon for cost in costs)
+        return max((amount for amount in amounts if amount <= limit), default=0)
+
+    def _sum_caps(self, budget: BudgetStatus | None, debits: list[_Debit]) -> int | None:
+        """Return the most that the reported caps let debits take from budget, if they limit it."""
+        if not budget:
             return None
-        policy, total = decode(encoded, BudgetStatus).policy, 0
+        policy, total = budget.policy, 0
         for researcher, request_id in {(debit.researcher, debit.request_id) for debit in debits}:
             caps = [policy.request_cap, policy.get_researcher_cap(researcher)]
             if self._load_terms(request_id).is_library:

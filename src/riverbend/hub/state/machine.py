@@ -263,7 +263,7 @@ class HubState:
             if admission.attempt_id:
                 attempt = Attempt.from_id(admission.attempt_id)
                 self.attempts.check_attempt(admission.run_id, attempt, generations.current)
-        reserved_rows = self.reservations.check_admission(admission)
+        reserved_rows = self.reservations.check_admission(admission, quota)
         run = self.verdicts.open_run(admission, quota, generations.current, clock)
         self.reservations.record_admission(run, reserved_rows)
         return RunEntry(run.researcher, admission.fingerprint, [], run)

@@ -8,6 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from riverbend.hub.state.commands import Admission, ReserveRuns
+from riverbend.hub.state.requests import RunQuota
 from riverbend.hub.state.run import Phase, Run
 from riverbend.hub.state.runs import RunTable
 from riverbend.node.store import Store
@@ -115,13 +116,15 @@ class ReservedRunTable:
             if row.spare_epsilons and not datasets.isdisjoint(row.datasets)
         }
 
-    def check_admission(self, admission: Admission) -> dict[str, ReservedRun]:
+    def check_admission(self, admission: Admission, quota: RunQuota) -> dict[str, ReservedRun]:
         """Refuse a run without a reservation that could take what a fit needs.
 
         Otherwise return the rows that its admission changes, for record_admission.
         """
-        has_fit = any(row.spare_epsilons for row in self.rows.values())
-        if not (has_fit and admission.is_counted) or admission.run_id in self.rows:
+        # A request in another state has its own refusal, and gets no reservation.
+        is_plain = admission.is_counted and admission.run_id not in self.rows
+        is_plain &= quota.state == "integrated"
+        if not (is_plain and any(row.spare_epsilons for row in self.rows.values())):
             return {}
         document = decode_document(admission.signed)
         rows = self._add_later_run(
