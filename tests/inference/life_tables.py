@@ -40,6 +40,21 @@ FOLLOW_UPS = {
     "window function": """p AS (SELECT DISTINCT ON (patient_id) patient_id AS id, age > 80 AS died,
         admit_date AS start, max(admit_date) OVER (PARTITION BY patient_id) - admit_date AS days
         FROM visits ORDER BY patient_id, admit_date)""",
+    "last row of a window": f"""{_ENTRY}, p AS (SELECT patient_id AS id, start, age > 90 AS died,
+        admit_date - start AS days {_JOINED} WHERE admit_date <= start + 1825
+        QUALIFY row_number() OVER (PARTITION BY patient_id ORDER BY admit_date DESC) = 1)""",
+    "last discharge": f"""{_ENTRY}, p AS (SELECT patient_id AS id, start, {_DIED} AS died,
+        max(admit_date + length_of_stay) - start AS days {_JOINED} GROUP BY ALL)""",
+    "union": f"""{_ENTRY}, events AS (
+        SELECT patient_id, admit_date AS day FROM visits WHERE {_EVENT}
+        UNION ALL SELECT patient_id, admit_date FROM visits WHERE discharge_status = 'died'),
+        p AS (SELECT e.patient_id AS id, start, min(day) IS NOT NULL AS died,
+        coalesce(min(day), DATE '2030-12-31') - start AS days FROM entry e
+        LEFT JOIN events ON events.patient_id = e.patient_id AND day > start GROUP BY ALL)""",
+    "lead": """p AS (SELECT patient_id AS id, admit_date AS start, age > 90 AS died,
+        coalesce(lead(admit_date) OVER w, DATE '2030-12-31') - admit_date AS days FROM visits
+        WINDOW w AS (PARTITION BY patient_id ORDER BY admit_date)
+        QUALIFY row_number() OVER w = 1)""",
     "last row": f"""{_ENTRY}, p AS (SELECT patient_id AS id, start, admit_date - start AS days,
         discharge_status = 'died' AS died {_JOINED}
         QUALIFY row_number() OVER (PARTITION BY patient_id ORDER BY admit_date DESC) = 1)""",

@@ -21,10 +21,12 @@ from riverbend.inference.linear_ranges import (
     apply_operation,
     decide_condition,
     get_range,
+    is_null,
 )
 from riverbend.inference.patient_terms import PatientTerms, RowAggregate, Rows, get_scope
 from riverbend.model.expressions import (
     BOOLEAN,
+    DATE,
     Call,
     Column,
     Constant,
@@ -98,14 +100,6 @@ def _find_keys(statistic: Statistic, schema: Schema) -> Iterator[str]:
                         yield key.name
 
 
-class _Effect(NamedTuple):
-    """How a value changes the key."""
-
-    is_rising: bool = True
-    # Whether the key is early if the value is present and early, unlike in greatest(value, other).
-    is_decisive: bool = True
-
-
 class _Witness(NamedTuple):
     """The row that the function `first` selects. Its expressions have a scope of their own."""
 
@@ -116,6 +110,16 @@ class _Witness(NamedTuple):
     is_descending: bool
 
 
+class _Effect(NamedTuple):
+    """How a value changes the key."""
+
+    is_rising: bool = True
+    # Whether the key is early if the value is present and early, unlike in greatest(value, other).
+    is_decisive: bool = True
+    # The rows through which the key reads it, outermost first.
+    witnesses: tuple[_Witness, ...] = ()
+
+
 class _Time:
     """The stored columns with which a key rises and falls, and the rows that have them."""
 
@@ -124,18 +128,18 @@ class _Time:
         # By the aggregates that the key reads, their rows and their values in these.
         self.selections: dict[Expression, tuple[_Witness, Expression]] = {}
         self._witnesses: dict[object, _Witness] = {}
-        stack, visited = [(terms.translate_value(key, rows), _Effect())], {}
+        # By a union's column in a witness, that value in a row of each branch.
+        self.branches: dict[Expression, list[RowAggregate]] = {}
+        stack, visited = [(terms.translate_value(key, rows), _Effect())], set()
+        self.leaves: list[tuple[Expression, _Effect]] = []
         while stack:
-            node, effect = item = stack.pop()
-            if item not in visited:
-                visited[item] = list(self._list_operands(node, effect))
-                stack += visited[item]
-        leaves = [
-            item for item, found in visited.items() if not found and get_column_names(item[0])
-        ]
-        self._starts = list(dict.fromkeys(node for node, effect in leaves if not effect.is_rising))
-        self._ends = list(dict.fromkeys(node for node, _ in leaves if node not in self._starts))
-        self.decisive_ends = {node for node, effect in leaves if effect.is_decisive}
+            node, effect = stack.pop()
+            if (item := (node, effect.is_rising, effect.is_decisive)) not in visited:
+                visited.add(item)
+                stack += (operands := list(self._list_operands(node, effect)))
+                self.leaves += [(node, effect)] if not operands and get_column_names(node) else []
+        self._starts = list(dict.fromkeys(n for n, effect in self.leaves if not effect.is_rising))
+        self._ends = list(dict.fromkeys(n for n, _ in self.leaves if n not in self._starts))
 
     def open_aggregate(self, node: RowAggregate, scope: str) -> RowAggregate:
         """Return node with its variables in another scope."""
@@ -151,10 +155,14 @@ class _Time:
         alternative = effect._replace(is_decisive=False)
         match node:
             case RowAggregate("first"):
-                yield self._select_row(node), effect
+                witness, value = self._select_row(node)
+                yield value, effect._replace(witnesses=(*effect.witnesses, witness))
+            case Column() if self.find_witness(node):
+                self.branches[node] = self.terms.list_branch_values(node)
+                yield from ((item, alternative) for item in self.branches[node])
             case Call("date_sub", (_, start, end)) | Operation("subtract", (end, start)):
                 yield from ((end, effect), (start, opposite))
-            case Operation("add", operands) if not (effect.is_rising and _has_two_terms(node)):
+            case Operation("add", operands) if not _hides_limits(node, effect):
                 yield from ((item, effect) for item in operands)
             case Operation("least", operands):
                 # In least(last, treated + 365), the second is a horizon and no event.
@@ -183,7 +191,7 @@ class _Time:
                 else:
                     yield from ((item, effect) for item in operands[:-1:2])
 
-    def _select_row(self, node: RowAggregate) -> Expression:
+    def _select_row(self, node: RowAggregate) -> tuple[_Witness, Expression]:
         identity = node.arguments[1:], node.descending
         if identity not in self._witnesses:
             opened = self.open_aggregate(node, scope := f"witness{len(self._witnesses)}")
@@ -195,7 +203,7 @@ class _Time:
         witness = self._witnesses[identity]
         value = self.open_aggregate(node, witness.scope).arguments[0]
         self.selections[node] = witness, value
-        return value
+        return witness, value
 
     def find_witness(self, column: Column) -> _Witness | None:
         """Return the row that has column, unless its table has one row per patient."""
@@ -254,10 +262,12 @@ def _is_shifted(node: Expression) -> bool:
     return False
 
 
-def _has_two_terms(node: Operation) -> bool:
-    """Return whether a limit on either operand of a sum leaves the sum unlimited."""
-    is_part = (build.is_operation(item, "month") for item in node.arguments)
-    return all(map(get_column_names, node.arguments)) and not any(is_part)
+def _hides_limits(node: Operation, effect: _Effect) -> bool:
+    """Return whether a limit on an operand of a sum, as in admitted + stay, can be a criterion."""
+    is_last = bool(effect.witnesses) and effect.witnesses[-1].is_descending
+    is_month = any(build.is_operation(item, "month") for item in node.arguments)
+    has_two_terms = all(map(get_column_names, node.arguments)) and not is_month
+    return effect.is_rising and has_two_terms and not (is_last and node.type == DATE)
 
 
 class _Patient:
@@ -278,11 +288,18 @@ class _Patient:
         self._values[later_end] = distance._replace(high=math.inf)
         if start:
             self._values[start] = LinearRange(0, 0, Fraction(1))
-        self._witnesses = list(filter(None, (time.find_witness(c) for c in (end, start) if c)))
+        effects = [effect for node, effect in time.leaves if node in (end, start)]
+        self._witnesses = list(dict.fromkeys(row for item in effects for row in item.witnesses))
+        # A date plus a stay is within the longest stay of that date.
+        for node, _ in time.leaves if end.type == DATE else ():
+            domain = time.terms.get_stored_domain(node) if isinstance(node, Column) else None
+            if domain and not domain.is_nullable and node.type.kind == "integer":
+                self._values[node] = LinearRange(domain.low, domain.high)
         self._assumptions = {test for item in self._witnesses for test in item.conditions}
         # If the end is that of her earliest row of a kind, the conditions that define this kind.
         self._earliest_kind: tuple[frozenset[str], set[Expression]] | None = None
-        row = time.find_witness(end) if end in time.decisive_ends else None
+        is_decisive = any(effect.is_decisive for node, effect in time.leaves if node == end)
+        row = time.find_witness(end) if is_decisive else None
         if row and row.sort_key and not row.is_descending and time.is_order_of(row.sort_key, end):
             tests = row.conditions.difference(self.list_failures(row.conditions))
             prefixes = {row.scope: f"{_LATER_SCOPE} "}
@@ -310,6 +327,11 @@ class _Patient:
                 domain = self._parameters[node.name]
                 return LinearRange(domain.low, domain.high)
             case Column():
+                for item in self._time.branches.get(node, ()):
+                    if self._time.selections[item][0] in self._witnesses:
+                        value = self._evaluate(item)
+                        # The row of another branch is not NULL because this branch has none.
+                        return None if is_null(value) else value
                 stored = self._time.terms.get_stored_domain(node)
                 return LinearRange() if stored and not stored.is_nullable else None
             case RowAggregate():

@@ -30,6 +30,7 @@ from riverbend.model.relations import (
     Relation,
     Scan,
     SortKey,
+    UnionAll,
     Values,
     Window,
     WindowFunction,
@@ -86,6 +87,8 @@ class PatientTerms:
         self._rankings: dict[Expression, tuple[Rows, Sequence[SortKey]]] = {}
         # By the test for a match of a left join, the conditions on the matching row.
         self._matches: dict[Expression, Sequence[Expression]] = {}
+        # By the name of a union's column, each branch and its expression of that column.
+        self._branches: dict[str, list[tuple[Rows, Expression]]] = {}
 
     def get_stored_domain(self, column: Column) -> Domain | None:
         """Return the schema's domain of a column, unless it is an unknown one."""
@@ -144,7 +147,23 @@ class PatientTerms:
                 return self._translate_join(relation)
             case Window():
                 return self._translate_window(relation)
+            case UnionAll():
+                inputs = list(map(self.translate_relation, relation.inputs))
+                for column, *sources in zip(relation.columns, *relation.sources, strict=True):
+                    self._branches[column.name] = list(zip(inputs, sources, strict=True))
         return _create_unknown_rows(get_columns(relation))
+
+    def list_branch_values(self, column: Column) -> list[RowAggregate]:
+        """Return, if column is a union's, its value in an unknown row of each branch."""
+        return [
+            self._create_row_value(self.translate_value(source, rows), rows, get_scope(column))
+            for rows, source in self._branches.get(column.name.partition(":")[2], ())
+        ]
+
+    def _create_row_value(self, value: Expression, rows: Rows, row_id: str) -> RowAggregate:
+        """Return value in some one of rows, which is the same for an equal row_id."""
+        order = [SortKey(Column(f"patient :{row_id}", INTEGER))]
+        return self._create_aggregate("first", value, rows, order)
 
     def translate_value(self, expression: Expression, rows: Rows) -> Expression:
         """Return an expression of a relation's columns as one of the patient."""
@@ -235,15 +254,21 @@ class PatientTerms:
         has_all_rows = not any(_reads_rows(key, rows) for key in keys)
         own_rows, values = rows._replace(conditions=_list_row_conditions(rows)), dict(rows.values)
         for item in window.functions:
-            values[item.output] = _create_unknown_column(item.output, rows.tables)
+            values[item.output] = unknown = _create_unknown_column(item.output, rows.tables)
             is_first = item.function == "first" and item.frame.start is None
-            if not has_all_rows or item.function == "shift":
-                continue
+            is_whole = item.frame == Frame() or (is_first and item.frame.has_current_row)
             if item.function in ("row_number", "rank", "dense_rank"):
-                order = self._translate_order(window.order_by, rows)
-                self._rankings[values[item.output]] = own_rows, order
-            elif item.frame == Frame() or (is_first and item.frame.has_current_row):
+                if has_all_rows:
+                    self._rankings[unknown] = own_rows, self._translate_order(window.order_by, rows)
+            elif has_all_rows and is_whole and item.function != "shift":
                 values[item.output] = self._translate_aggregate(item, own_rows, window.order_by)
+            elif item.argument and item.function in ("shift", "first", "last", "min", "max"):
+                tests = self.translate_value(item.condition or build.TRUE, rows)
+                frame = own_rows._replace(conditions=(*own_rows.conditions, tests))
+                value = self._create_row_value(self.translate_value(item.argument, rows), frame, "")
+                # Which row it is depends on the current one.
+                arguments = value.arguments[0], unknown, *value.conditions
+                values[item.output] = replace(value, arguments=arguments)
         return rows._replace(values=values)
 
     def _translate_order(self, order: Iterable[SortKey], rows: Rows) -> list[SortKey]:
@@ -282,7 +307,7 @@ class PatientTerms:
 
     def _create_aggregate(
         self, function: str, value: Expression, rows: Rows, order: Sequence[SortKey] = ()
-    ) -> Expression:
+    ) -> RowAggregate:
         keys = [item.expression for item in order]
         skips_null = function != "first" or keys == [value]
         arguments = [value, *keys, *rows.conditions]

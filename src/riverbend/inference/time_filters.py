@@ -43,6 +43,7 @@ _PICKING_AGGREGATES = (
     *("min", "max", "first", "last", "any_value"),
     *("arg_min", "arg_max", "argmin", "argmax", "min_by", "max_by"),
 )
+_CLAUSES = exp.Where, exp.Join, exp.Select
 _COMPARISONS = exp.LT | exp.LTE | exp.GT | exp.GTE
 
 _Pair = tuple[exp.Expr, exp.Expr]
@@ -166,6 +167,8 @@ class TimeTrace:
             for column in columns:
                 column.parent = test
             return any(self._reads_terms(column, terms) for column in columns)
+        if self._only_censors(test, terms):
+            return False
         join = test.find_ancestor(exp.Join, exp.Select)
         is_lookup = isinstance(join, exp.Join) and is_constant_table(join.this)
         pairs = _list_ordered_pairs(test, is_negated, is_lookup)
@@ -179,6 +182,22 @@ class TimeTrace:
             or any(self._limits_difference(value, limit, *ends) for ends in all_ends)
             for value, limit in pairs
         )
+
+    def _only_censors(self, test: exp.Expr, terms: Iterable[exp.Expr]) -> bool:
+        """Return whether test filters the rows of which a window then selects the last by date."""
+        select = test.parent_select
+        if not (select and isinstance(test.find_ancestor(*_CLAUSES), exp.Where | exp.Join)):
+            return False
+        dates = [
+            key.this
+            for window in select.find_all(exp.Window)
+            if window.parent_select is select and get_function_name(window.this) == "row_number"
+            for key in (window.args["order"].expressions[:1] if window.args.get("order") else ())
+            if key.args.get("desc")
+        ]
+        differences = filter(self._has_common_origin, terms) if dates else ()
+        ends = [end for _, end in _list_ends(differences)]
+        return any(self._reads_terms(date, ends) for date in dates)
 
     def _reads_terms(self, value: exp.Expr, targets: Iterable[exp.Expr]) -> bool:
         # One star passes on many columns.
