@@ -13,7 +13,12 @@ import msgspec
 import pyarrow as pa
 
 from riverbend.importing.files import list_table_files
-from riverbend.importing.mapping import Mapping, list_identifier_names, validate_mapping
+from riverbend.importing.mapping import (
+    Mapping,
+    list_identifier_names,
+    mark_verbatim_columns,
+    validate_mapping,
+)
 from riverbend.importing.rows import TableReader, has_table_columns
 from riverbend.importing.sources import MAX_PROBLEM_COUNT
 from riverbend.model.schema import Schema
@@ -109,7 +114,7 @@ def import_files(
                 stack.callback(batches[name].close)
             snapshot_id = write_snapshot(
                 batches,
-                schema,
+                mark_verbatim_columns(schema, mapping),
                 directory,
                 on_progress=lambda completed, total: report_progress("writing", completed, total),
                 checked_identifiers=list_identifier_names(mapping, schema, is_verbatim=False),

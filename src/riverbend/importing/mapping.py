@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any, Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from riverbend.model.schema import Column, Schema
 from riverbend.system.errors import InvalidRequestError
@@ -110,6 +111,26 @@ def validate_mapping(mapping: Mapping, schema: Schema) -> None:
     for table in schema.list_tables():
         _check_options(mapping.select_table(table), table)
     _check_verbatim_identifiers(mapping, schema)
+
+
+def mark_verbatim_columns(schema: Schema, mapping: Mapping) -> Schema:
+    """Return the schema to publish, which states the free texts that mapping keeps verbatim.
+
+    A client would otherwise refuse a condition on a spelling such as '8140.0'.
+    """
+
+    def mark_table(table: Schema) -> Schema:
+        names = mapping.select_table(table).verbatim_columns
+        columns = (
+            replace(item, import_rules=replace(item.import_rules, verbatim=True))
+            if item.name in names and item.type == "text" and not (item.values or item.pattern)
+            else item
+            for item in table.columns
+        )
+        return replace(table, columns=tuple(columns), tables=tuple(map(mark_table, table.tables)))
+
+    marked = mark_table(schema)
+    return schema if marked == schema else replace(marked, declared_schema=schema)
 
 
 def list_identifier_names(mapping: Mapping, schema: Schema, *, is_verbatim: bool) -> frozenset[str]:

@@ -154,7 +154,8 @@ def write_snapshot(
         patients = [item for written in segments for item in written.conflicting_patients]
         verified_schema = verify_comparisons(verified_schema, patients)
         if verified_schema != schema:
-            verified_schema = msgspec.structs.replace(verified_schema, declared_schema=schema)
+            declared = schema.declared_schema or schema
+            verified_schema = msgspec.structs.replace(verified_schema, declared_schema=declared)
         layout = dataclasses.replace(layout, schema=verified_schema)
         return publish_snapshot(staging_directory, layout, segments, salt)
 
