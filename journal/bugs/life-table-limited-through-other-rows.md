@@ -10,30 +10,33 @@ for another distance, the request records the key in `limited_keys`, and the est
 a CTE into aggregates over rows, and `inference/limited_keys.py` knows two facts: an aggregate bounds each row that it covers, and no row of a kind precedes the earliest.
 
 The same work removed false refusals from the check of the syntax. DuckDB now evaluates the test of a flag, which replaced separate rules for `IN`, `IS DISTINCT FROM` and comparisons, and covers `LIKE`. A filter below
-`max(date - start)` only censors, unless both dates are in one stored row. `SELECT * REPLACE` is resolved. A `NOT LIKE` was negated twice.
+`max(date - start)`, or below the row number of the last date, only censors, unless both dates are in one stored row. `SELECT * REPLACE` is resolved. A `NOT LIKE` was negated twice.
 
-The table was written before the fix, and extended by three valid forms after it. It crosses 11 ways to compute a time with 23 limits and 25 valid criteria, and has some single forms (`tests/inference/life_tables.py`).
+The table in `tests/inference/life_tables.py` crosses 15 ways to compute a time with 24 limits and 25 valid criteria, and has some single forms. It was begun before the fix, and both versions ran on all of it.
 
 | Life tables | Before | After |
 |---|--:|--:|
-| Invalid and accepted | 217 of 262 | 0 of 263 |
-| Valid and refused | 47 of 285 | 0 of 289 |
+| Invalid and accepted, of 370 | 293 | 0 |
+| Valid and refused, of 392 | 79 | 0 |
 
-Two more were not valid SQL in the first run. The analysis also ran on every numeric column of 2,354 shipped and generated statistics, without an error, in at most 0.07 s each.
+The fix was developed on that table. A fresh one of 92 cases then showed 3 regressions, 6 older false refusals and 6 misses, all since corrected. The analysis also ran on every numeric column of 2,354 shipped
+and generated statistics, without an error, in at most 0.08 s each.
 
 | Rejected by argument | Reason |
 |---|---|
 | Running the SQL on synthetic patients whose follow-up is stretched | They must pass any cohort's criteria, or nothing is found. Moving a last visit out of a study period also drops a patient with `last > first`, which is valid. |
-| Refusing a condition that may fail, as in `died OR NOT EXISTS (...)` | It would refuse "an event or complete follow-up" wherever two tables give them. |
 | Replacing the check of the syntax | A request of an earlier release has no record, and a result has no schema to bind with. |
 
 **Wrong guess.** At first every date that a key rises with counted as an end. `greatest(last, admitted)` and `admitted + stay` would then have been refused for a cohort that was admitted within a year, which limits no time.
+The first evaluation of flags also looked through `sum(flag) > 0`, and refused it as a filter on each row.
 
-**Cost.** A submission with two counts by a number binds its SQL once more. The median check of the table's requests rose from 0.03 to 0.07 s.
+**Cost.** A submission with two counts by a number binds its SQL once more. The median check of the table's requests rose from 0.04 to about 0.07 s.
 
 **Limits.** A request of a release before 0.5 has no record, so the estimator binds its SQL with the shipped schemas. If it reads a column that none of them has, the limit stays unnoticed.
 Fetching the datasets' schemas would make the verdict depend on the hub, without which a stored result must be readable. The shipped ranges prove no upper limit redundant, since a hospital's can be wider.
-A condition that drops only some of the later patients, such as no later
-cancer diagnosis, is a choice of cohort, as [before](life-table-filter-on-a-copy.md). So is a limit on the rows of another table than the time's.
 
-**Tests.** `tests/inference/test_limited_keys.py`, whose expected failure is the earlier request with its own column.
+A condition that drops only some of the later patients is not noticed, as in `died OR NOT EXISTS (...)`. An attempt refused each undecided `OR` with an operand that certainly fails. It found that form, and refused
+two of four cohorts without a limit on the time, such as "died within a year, or observed for longer" from two OMOP tables. Those are the more common, so it was dropped. A criterion such as no later
+cancer diagnosis is a choice of cohort, as [before](life-table-filter-on-a-copy.md), and so is a limit on the rows of another table than the time's.
+
+**Tests.** `tests/inference/test_limited_keys.py`, whose expected failures are the earlier request with its own column, and the `OR`.

@@ -8,9 +8,9 @@ An independent model tester of the life table's check measured 6 s.
 
 | CPU time to build the request | Before | After |
 |---|--:|--:|
-| 200 weekly bins without `ELSE`, and one filter | 2.6 s | 1.3 s |
-| The same with the difference in each branch, and five filters | 4.9 s | 2.0 s |
+| 200 weekly bins without `ELSE`, and one filter | 2.6 s | 1.5 s |
+| The same with the difference in each branch, and five filters | 4.9 s | 1.7 s |
 
-Each is one run on a shared machine, without the further binding for `limited_keys`. Most of the rest is the binding of the SQL, once for each check.
+Each is one run on a shared machine. Most of the rest is the binding of the SQL, once for each check.
 
 **Test.** `test_a_long_case_is_examined_once` in `tests/inference/test_estimator_inputs.py`.

@@ -77,6 +77,13 @@ def test_only_the_tables_of_the_time_limit_it(test, is_limited):
     assert result.request.limited_keys == (("t",) if is_limited else msgspec.UNSET)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="some late patients remain")
+def test_a_limit_through_other_rows_on_only_some_patients_is_refused():
+    result = create_result(FOLLOW_UPS["last visit"], LIMITS[0].replace("WHERE", "WHERE died OR", 1))
+    with pytest.raises(InvalidRequestError):
+        inference.estimate_survival(result, "t", "d", "n")
+
+
 def test_a_submitted_request_records_its_limited_keys():
     draft = load_request_draft(build_request_source(FOLLOW_UPS["entry"], LIMITS[0]))
     author = types.SimpleNamespace(name="rika")

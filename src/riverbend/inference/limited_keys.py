@@ -336,6 +336,9 @@ class _Patient:
                 return LinearRange() if stored and not stored.is_nullable else None
             case RowAggregate():
                 return self._compute_aggregate(node)
+            case Operation("equal", (RowAggregate() as left, RowAggregate() as right)):
+                if self._counts_fewer_rows(left, right) or self._counts_fewer_rows(right, left):
+                    return Constant(False, BOOLEAN)
         return apply_operation(node, list(map(self._evaluate, node.arguments)))
 
     def _compute_aggregate(self, node: RowAggregate) -> Estimate:
@@ -357,6 +360,20 @@ class _Patient:
         if node.function == "first" and values and not node.variables:
             return values[0]
         return _bound_aggregate(node, ranges) if ranges else None
+
+    def _counts_fewer_rows(self, part: RowAggregate, whole: RowAggregate) -> bool:
+        """Return whether part counts only rows of whole, and certainly not one known row of it."""
+        if part.function == "first" or whole.function != "count":
+            return False
+        if whole.variables - part.variables or get_column_names(whole.arguments[0]):
+            return False
+        for scope in (item.scope for item in self._witnesses if part.variables <= item.variables):
+            own, common = (self._time.open_aggregate(item, scope) for item in (part, whole))
+            has_row = all(decide_condition(self._evaluate(test)) for test in common.conditions)
+            tests = (*own.conditions, *own.arguments[: part.function == "sum"])
+            if has_row and set(common.conditions) <= set(tests) and self.list_failures(tests):
+                return True
+        return False
 
     def _is_empty(self, node: RowAggregate) -> bool:
         if self._earliest_kind and self._earliest_kind[0] <= node.variables:

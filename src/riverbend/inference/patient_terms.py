@@ -45,7 +45,7 @@ _ONE = Constant(1, INTEGER)
 
 
 class RowAggregate(Call, frozen=True, cache_hash=True):
-    """A count, a sum of terms that are not negative, or the value in the first of sorted rows.
+    """A count, a sum of zeros and ones, or the value in the first of sorted rows.
 
     Its arguments are the value, one sort key for each of `descending`, and the rows' conditions.
     """
@@ -387,12 +387,12 @@ def _find_required_case(expressions: Sequence[Expression]) -> Operation | None:
 
 
 def _is_indicator(value: Expression) -> bool:
-    """Return whether value is a Boolean's number, or a choice of constants of at least 0."""
+    """Return whether value is a Boolean's number, or a choice between 0 and 1."""
     match value:
         case Operation("cast", (source,)):
             return source.type == BOOLEAN or _is_indicator(source)
         case Operation("case", arguments):
             return all(map(_is_indicator, (*arguments[1::2], arguments[-1])))
         case Constant(number):
-            return not isinstance(number, str) and (number or 0) >= 0
+            return number in (None, 0, 1)
     return False
