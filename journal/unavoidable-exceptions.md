@@ -3,7 +3,7 @@
 Release 0.3 listed 22 exceptions to its guarantees, and called most of them unavoidable. Many were not: they followed from
 a restored hub deciding a run again, or from strict release. So an exception now needs two histories that end in equal disks and
 messages, and that need different actions. If refusing is right in both and stops nobody else, the system must refuse.
-These seven remain, and in 3 to 6 the refusal would stop a healthy network. A model tester who wrote none of the code checked them. It found that case 2 has gained the idempotency key, and case 3 any revocation while only revoked hospitals have returned. Release 0.4 had both faults without listing them.
+These seven remain, and in 3 to 6 the refusal would stop a healthy network. A model tester who wrote none of the code checked them. [The last section](#cases-that-release-04-did-not-list) has what it found beyond the text of 0.4.
 The numbers are those of `docs/guarantees.md`.
 
 1. **The reserve.** In one history a link delays an envelope past the deadline. In the other the hub gets it, gives it to the
@@ -19,9 +19,10 @@ The numbers are those of `docs/guarantees.md`.
 3. **Every holder is absent.** In one history the absent hospital holds a closure or a removal, and in the other it does not.
    Refusing is safe in both, so after a known loss the hub refuses what that hospital could contradict. The first version let runs and resumptions go ahead,
    and a reviewer showed that this was avoidable. What remains are the admin's and the authority's statements that hospitals will not return, without which a
-   restore could end their requests or the network for good; a network of two, in which either member would stop the other; and revoked hospitals that return
-   before any other. See [`max_runs`](bugs/restored-hub-passes-max-runs.md), [removals](bugs/membership-lost-with-hub.md) and [revocations](bugs/overlapping-removals-undo-a-revocation.md). None affects a hospital's approval, budget or single partial. A rollback to images is the same case without the
-   knowledge that anything was lost.
+   restore could end their requests or the network for good, and a network of two, in which either member would stop the other.
+   See [`max_runs`](bugs/restored-hub-passes-max-runs.md) and [removals](bugs/membership-lost-with-hub.md). None affects a hospital's approval, budget or single partial. A rollback to images is the same case without the
+   knowledge that anything was lost. A researcher's stored closure could show such a rollback, but she is not trusted: after a mere power loss, she could
+   return one that an earlier restore had lost, and so void the approvals of every hospital that had rebooted too.
 4. **Both copies are rolled back.** Images of both groups from one moment equal their disks after a power loss at that moment.
    Refusing would ask every data owner to confirm every budget after each power loss of the network. A hardware counter would tell
    them apart. So does any hospital that was not rolled back, which the first version of this argument overlooked: a tester released
@@ -49,3 +50,13 @@ A checksum makes a torn file count as absent.
 The first version read the hub first and its own copy second. But a restored hub with an absent hospital answers an unknown id with
 "unavailable", which the client retries. It also let a repeated idempotency key reach a hub that had lost the closure, which could
 have charged a hospital that the first result excluded. The client now looks at its copy first in both cases.
+
+## Cases that release 0.4 did not list
+
+Release 0.4 had three faults outside the wording of its exceptions.
+
+| Case | Today | Did the text of 0.4 cover the rest? |
+|---|---|---|
+| A revocation or removal did not count while only revoked hospitals had returned. | [Fixed](bugs/revocation-lost-with-data-directories.md). The hub's machines keep the list outside their data directories, and the guide renews it before the start. | With the guide's step, nothing remains. Without it, the home directories must be lost or rolled back too. Case 3 named that only for removals, for a revoked admin and for machine images. |
+| A hub with empty disks that only a new hospital had reached took a revoked certificate. | The same fix | The same |
+| The idempotency key of a run that the hub and its hospitals had lost started a new run. | [Refused](bugs/second-partial-after-double-loss.md) if the client saw the admission and has its result directory. Otherwise no disk has a trace of the run, and no fix exists. | Case 2 said that such a run and its debit are lost, and that limits then count only the remaining debits. It did not say that the key then gives a second partial, which follows from that loss. |

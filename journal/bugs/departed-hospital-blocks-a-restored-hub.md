@@ -26,7 +26,7 @@ is revoked. The list of undecided requests tells the hub which missing votes wer
 
 A run that only the revoked hospital knew is lost with it, so its idempotency key starts a new run.
 
-A hospital that disappears with the hub's loss has no departure, so a rejection by another hospital stays unreadable. In one history the vanished hospital had vetoed a withdrawal, and `withdrawn` was read.
+A hospital that disappears with the hub's loss has no departure, so a rejection by another hospital stays unreadable, unless [that one has stored the outcome](lost-rejection-stays-unreadable.md). In one history the vanished hospital had vetoed a withdrawal, and `withdrawn` was read.
 In the other there was no withdrawal, and `rejected` was read. The remaining disks are equal, so either answer reverses a final outcome in one of them, and the hub refuses.
 `tests/hub/test_restore_limits.py` has the expected failure.
 

@@ -23,6 +23,7 @@ A departure now also carries the veto of a hospital whose approval the hub has. 
 By the third rule, a pending request in a network of two cannot be read if its approver disappears at a restore of the hub. It could not have been integrated before either.
 An independent model tester of restores showed that the same holds for a request that the other hospital has rejected, which was readable before. In one history it was only rejected. In the other that hospital was removed, only the approver stored that, and its veto
 withdrew the request before the rejection. The returned disks are equal, so showing `rejected` could reverse an outcome. The authority's statement covers revocations, not vetoes, so it does not end this wait. The request cannot run in either history.
+The rejecting hospital [now stores the outcome](lost-rejection-stays-unreadable.md), which tells the two apart unless the hub is lost first.
 
 ## What remains
 
@@ -31,6 +32,9 @@ If every hospital of the request has left, no ledger that the hub must await can
 - **The hub alone records it.** A restore loses it, and a removed hospital can return with an approval, so `withdrawn` would become `integrated`.
 - **Most hospitals store it as a network record.** A hub that later sees both that record and the removed hospital's rejection cannot tell whether the record was acknowledged,
   or only reached a hospital that was absent while `rejected` was shown. A second round of storage before each outcome with a removed hospital's vote would settle that. It was not built.
+- **The veto joins the departure of a revoked hospital.** We built this in 12 lines, since a restored hub now keeps its revocations and such a hospital cannot return as it was. The withdrawal succeeded, and survived a restore.
+  But a hospital can get new certificates. When it reached the restored hub before any holder of the departure, with an approval, `withdrawn` became `integrated`. A safe version must withhold such a hospital's votes
+  until most members have stored the end of its departure, and rank that above any unacknowledged veto. That would delay the ordinary recovery from stolen keys for the sake of a request that cannot run, so the attempt was dropped.
 
 ## Tests
 

@@ -19,11 +19,11 @@ While a member is absent after a loss, the hub also refuses a query if it has a 
 
 - **Confirmation by the run's contributors.** A refresh of only some datasets was then lost with them, and the other hospitals' earlier cells came back.
 - **Refusing every query while a hospital of the request is absent after a loss.** It is safe too, but one paused hospital of forty would stop the starter catalog.
-- **Serving the earlier cells until the refresh is durable.** A reader would get them without a notice after their author has read later ones.
+- **Refusing queries until the refresh is durable.** That was the first fix, and [a regression](refresh-stops-its-catalog.md).
 
 ## Cost
 
-A refresh makes its catalog unavailable while half of the hospitals are down and one of those is in its request. In a network of two, one outage suffices. The same holds after a restore that has lost the key.
+A refresh takes no effect while half of the hospitals are down and one of those is in its request. In a network of two, one outage suffices.
 
 ## Tests
 

@@ -23,17 +23,28 @@ Now no run that is resumed after a known loss of the hub gets a new debit; [the 
 It needs no order between the return and the sync, and also covers a later restore of the hub to another backup that has the run.
 The test is `test_a_returned_run_gets_no_second_partial_from_a_hospital_that_lost_its_debit`.
 
+## A run that only its client remembered
+
+A model reviewer of the exceptions noted that the argument below overlooked the client, which knew that it had submitted the key. On real processes, repeating it gave a second debit and partial.
+
+A client now leaves an empty file for each run that the hub has admitted, until it stores the closure, and tells the hub of it at a repetition. If the hub lacks that run after every hospital of the run has synced,
+and one of them has a `LossEntry`, it refuses the key. The test is `test_the_key_of_a_run_that_both_groups_have_lost_starts_no_run` in `tests/hub/test_erased_hub.py`.
+
+The cost is one file creation and deletion for each run. Nothing orders the admission against the `LossEntry` without a clock, so an earlier loss of both copies counts too: after a later restore of the hub, a lost run
+that no hospital had debited then needs a new key, and a fit with such a round a new id. Writing the file before the submission was rejected, since every repetition of a call that never arrived would then be refused at such a hospital.
+
 ## What no fix can remove
 
-It takes all of these: the hub has lost the run, every hospital with a debit has lost that debit or is removed and revoked, and a client that has no stored
-result submits the same idempotency key. If any other hospital has a debit, the hub refuses the key until that hospital has returned the run.
+It takes all of these: the hub has lost the run, every hospital with a debit has lost that debit, and the client that submits the key again has no trace of the admission. Either the hub's reply was lost,
+so that no researcher saw the first partial, or the client lacks its result directory. If any other hospital has a debit, the hub refuses the key until that hospital has returned the run.
 
-Take two histories with the same backups. In the first, the researcher submits a request and a run with the key `k` after the backups, and the hospital answers.
+Take two histories with the same backups. In the first, the researcher submits a request and a run with the key `k` after the backups, from a machine that is then lost, and the hospital answers.
 In the second, she submits nothing. Both groups are then restored, the data owner confirms the budget, and the researcher submits that request and the key `k`.
 Every disk and every message is now equal. The run must be answered in the second history, and must not be in the first.
 
 Refusing in both means refusing every chosen key for good, and so every fit. Refusing only for the requests from before the loss does not help, since the request
 can be lost too, and has the same id when it is submitted again. A time or a generation in the signed run does not help either: the client signs it anew.
+The data owner who confirms the budget knows no more than the disks do.
 
 The new partial has its own debit, from the budget that the data owner has confirmed, so it reveals no more than a run under another key. The case of
 `test_a_run_whose_debit_both_copies_lost_gets_no_second_partial` without a trace at the hub is the expected failure.

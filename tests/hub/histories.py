@@ -148,6 +148,12 @@ class ScriptedHospital:
             request = hub_calls.ReturnedRequest(integration.request, 0, integration.endorsements)
             self.requests[request_id] = request
 
+    def fetch_outcome(self):
+        """Store the outcome of the request that this hospital has rejected."""
+        request_id = self._network.request_id
+        outcome = self.call(hub_calls.GetRequestState(request_id))
+        self.requests[request_id] = replace(self.requests[request_id], outcome=outcome)
+
     def build_claim(self, run):
         """Debit the run unless that is done, and return the answer with its one partial."""
         run_id = get_run_id(run)

@@ -180,3 +180,22 @@ def test_a_new_hospital_does_not_count_toward_the_half_that_ends_the_wait(
     network.sync("a")
     with pytest.raises(PermissionDeniedError, match="revoked"):
         network.call(hub_calls.ListDatasets(allows_omissions=True))
+
+
+@pytest.mark.parametrize(
+    ("loss_names", "was_admitted", "is_refused"),
+    [("a", True, True), ("a", False, False), ("c", True, False), ("", True, False)],
+)
+def test_a_lost_run_is_admitted_again_unless_one_of_its_hospitals_has_lost_both_copies(
+    network, loss_names, was_admitted, is_refused
+):
+    call = hub_calls.SubmitRun(network.start_run(), was_admitted=was_admitted)
+    network.restore("before the run")
+    for name in loss_names:
+        network.hospitals[name].append_loss()
+    network.sync("abc")
+    if is_refused:
+        with pytest.raises(ConflictError, match="a may have lost its answer"):
+            network.call(call)
+    else:
+        assert network.call(call).state == "running"

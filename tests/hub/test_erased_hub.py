@@ -10,7 +10,7 @@ from riverbend import ConflictError, PermissionDeniedError
 from riverbend.deploy.authority import CertificateAuthority, write_certificate
 from riverbend.transport.identity import load_certificate
 from tests.cli.test_interrupted_spending import LOGISTIC
-from tests.console.studies import approve_study, submit_study
+from tests.console.studies import approve_study, restore_hospital_afterward, submit_study
 from tests.deploy.waiting import wait_until
 from tests.hub.test_blob_stores import HUB_NODES, assert_results_are_served
 from tests.hub.test_skipped_work import REQUEST
@@ -132,3 +132,51 @@ def test_a_revoked_hospital_lets_no_revoked_researcher_in(create_cluster):
         cluster.start(name)
     with pytest.raises(PermissionDeniedError, match="revoked"), cluster.connect("rika") as rika:
         rika.list_datasets(DATASETS[1:])
+
+
+def has_logged_outcome(cluster):
+    """Return whether every replica of hospital-01 has a KeepRequest, which no call shows."""
+    directories = [
+        cluster.load_node_config(name).consensus_directory
+        for name in cluster.get_node_names("hospital-01")
+    ]
+    return all(
+        any(b"KeepRequest" in path.read_bytes() for path in directory.glob("log-*.segment"))
+        for directory in directories
+    )
+
+
+def test_a_rejection_is_read_without_the_other_hospital(create_cluster):
+    cluster = create_cluster(hospital_count=2)
+    cluster.stop(*ABSENT_NODES)
+    with cluster.connect("rika") as rika, cluster.connect("hospital-01-owner-1") as data_owner:
+        request_id = rika.submit_request(REQUEST | {"datasets": DATASETS}).id
+        assert data_owner.reject_request(request_id, "no").state == "rejected"
+    wait_until(lambda: has_logged_outcome(cluster))
+    erase_hub(cluster)
+    with cluster.connect("rika") as rika:
+        assert rika.get_request(request_id).state == "rejected"
+
+
+def test_the_key_of_a_run_that_both_groups_have_lost_starts_no_run(create_cluster, tmp_path):
+    cluster, hospital = create_cluster(hospital_count=1), "hospital-01"
+    request = approve_study(cluster, submit_study(cluster))
+    with restore_hospital_afterward(cluster, tmp_path):
+        with connect_with_copies(cluster) as rika:
+            rika.submit_run(request.id, idempotency_key="lost")
+        with cluster.connect(f"{hospital}-owner-1") as data_owner:
+            wait_until(lambda: data_owner.get_budget(DATASETS[0]).spent)
+        cluster.stop(*cluster.get_node_names(hospital))
+        erase_hub(cluster)
+    with (
+        connect_with_copies(cluster) as rika,
+        cluster.connect(f"{hospital}-owner-1") as data_owner,
+        cluster.connect(f"{hospital}-operator") as operator,
+    ):
+        operator.add_data_owner(cluster.directory / "keys" / f"{hospital}-owner-1.pem")
+        data_owner.confirm_budget(DATASETS[0], 5)
+        data_owner.approve_request(request.id)
+        with pytest.raises(ConflictError, match=f"{hospital} may have lost its answer"):
+            rika.submit_run(request.id, idempotency_key="lost")
+        assert data_owner.list_debits(DATASETS[0]) == []
+        assert rika.execute_run(request.id, idempotency_key="new").state == "complete"

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from riverbend import UnavailableError
 from riverbend.hub.state.commands import StoreCatalog
 from riverbend.protocol import hub_calls
-from riverbend.protocol.catalogs import CatalogDocument, GetCatalogRun, ListCatalogs
+from riverbend.protocol.catalogs import CatalogDocument, GetCatalogRun, ListCatalogs, PublishCatalog
 from riverbend.protocol.documents import RunDocument, compute_request_id
 from riverbend.protocol.encoding import decode, encode
 from tests.hub.harness import build_request
@@ -15,7 +15,7 @@ from tests.hub.histories import get_run_id
 
 
 def integrate_catalog(network):
-    request = build_request(("a/visits", "b/visits"), 2)
+    request = build_request(("a/visits", "b/visits"), 3)
     request = replace(request, draft=replace(request.draft, catalog=True))
     network.request = network.rika.sign("request", encode(request))
     network.request_id = compute_request_id(network.request.payload)
@@ -62,29 +62,73 @@ def test_a_query_waits_for_an_absent_member_only_if_there_is_a_later_result(netw
     assert [row.catalog for row in network.call(call)] == [expected]
 
 
-def is_served(network):
+def get_served_number(network):
+    """Return the number of the publication whose cells a query gets, or None if it is refused."""
     (row,) = network.call(ListCatalogs(network.request_id))
     catalog = decode(row.catalog.payload, CatalogDocument)
     datasets = [name for name, consent in row.consents.items() if consent == "approved"]
     call = GetCatalogRun(catalog.request_id, catalog.run_id, catalog.generation, [])
     assert datasets and network.call(call).closure
     try:
-        return any(network.call(replace(call, datasets=datasets)).partials)
+        assert any(network.call(replace(call, datasets=datasets)).partials)
     except UnavailableError as error:
         assert "stored the key" in str(error)
-        return False
+        return None
+    return catalog.number
 
 
-def test_a_refresh_that_a_restore_could_lose_is_not_served(network):
+def start_refresh(network):
+    """Publish 1, and then 2 while only a is connected."""
     publish_run(integrate_catalog(network), 1)
-    assert is_served(network)
-    publish_run(network, 2, names="a")
-    network.a.pull_work()
-    assert not is_served(network)
+    network.pull_work()
+    assert get_served_number(network) == 1
+    network.b.session = network.c.session = None
+    signed = publish_run(network, 2, names="a")
+    network.pull_work()
+    return signed
+
+
+def test_the_earlier_cells_are_served_while_a_restore_could_lose_a_refresh(network):
+    call = PublishCatalog(start_refresh(network))
+    with pytest.raises(UnavailableError, match="too few hospitals have stored"):
+        network.call(call)
+    assert get_served_number(network) == 1
+    publish_run(network, 3, names="a")
     network.reboot()
     network.sync("a")
     network.hub.run_for(6)
-    assert not is_served(network)
+    assert get_served_number(network) == 1
+    network.sync("c")
+    assert get_served_number(network) == 3
+    network.call(call)
+    assert get_served_number(network) == 3
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_a_backup_from_during_a_refresh_does_not_serve_the_earlier_cells(network, is_repeated):
+    signed, backup = start_refresh(network), network.hub.create_backup()
+    network.sync("c")
+    assert get_served_number(network) == 2
+    network.restore(backup)
+    network.sync("a")
+    network.confirm_revocations()
+    if is_repeated:
+        network.hub.commit_command(encode(StoreCatalog(signed, "rika")))
+    assert get_served_number(network) is None
+    network.sync("c")
+    assert get_served_number(network) == 2
+
+
+@pytest.mark.parametrize("was_durable", [False, True])
+def test_one_returned_key_is_served_only_if_it_was_durable(network, was_durable):
+    start_refresh(network)
+    if was_durable:
+        network.sync("c")
+        network.pull_work()
+    network.restore("empty")
+    network.sync("a")
+    network.confirm_revocations()
+    assert get_served_number(network) == (2 if was_durable else None)
 
 
 @pytest.mark.parametrize("holder_names", ["ab", "ac", "bc"])
@@ -95,7 +139,7 @@ def test_no_earlier_cells_follow_a_refresh_that_was_served(network, holder_names
     expected = publish_run(network, 2, names="a")
     for name in holder_names:
         network.hospitals[name].pull_work()
-    assert is_served(network)
+    assert get_served_number(network) == 2
     network.restore(backup)
     network.sync(returned_names)
     network.pull_work()
@@ -109,4 +153,4 @@ def test_a_served_refresh_stays_served_while_most_hospitals_are_absent(network):
     network.reboot()
     network.sync("a")
     network.hub.run_for(6)
-    assert is_served(network)
+    assert get_served_number(network) == 2

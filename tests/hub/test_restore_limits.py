@@ -85,7 +85,7 @@ def test_a_request_whose_hospitals_were_absent_at_their_removal_can_be_withdrawn
 
 
 @mark_limit("the lost history may have had its veto", UnavailableError)
-def test_a_rejection_is_read_although_a_hospital_never_returns_from_a_loss(pending_network):
+def test_a_rejection_without_a_stored_outcome_is_read_although_a_hospital_is_gone(pending_network):
     pending_network.a.decide("reject")
     restore_hub(pending_network, "pending")
     retire_hospital(pending_network, "b")
@@ -106,7 +106,7 @@ def test_an_uncommitted_admission_in_an_image_is_not_resumed_past_max_runs(netwo
 
 
 @mark_limit("the absent approver may hold a veto", UnavailableError)
-def test_a_returned_rejection_is_read_in_a_network_of_two(pending_network):
+def test_a_rejection_without_a_stored_outcome_is_read_in_a_network_of_two(pending_network):
     network = pending_network
     retire_hospital(network, "c")
     network.a.decide("approve")

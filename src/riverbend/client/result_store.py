@@ -76,6 +76,18 @@ class ResultStore:
     def save_record(self, run_id: str, record: RunRecord) -> None:
         """Store a record with a verified closure. One without partials replaces none."""
         self._save_file(f"{run_id}.run", record, may_replace=bool(record.partials))
+        with contextlib.suppress(OSError):
+            os.unlink(self._directory / f"{run_id}.open")
+
+    def save_admission(self, run_id: str) -> None:
+        """Note in an empty file that the hub has admitted a run, until its record is stored."""
+        with contextlib.suppress(OSError):
+            self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            os.close(os.open(self._directory / f"{run_id}.open", os.O_CREAT | os.O_WRONLY, 0o600))
+
+    def has_admission(self, run_id: str) -> bool:
+        """Return whether save_admission has noted run_id, and save_record has not followed."""
+        return os.path.exists(self._directory / f"{run_id}.open")
 
     def list_ids(self, kind: Literal["request", "run"], prefix: str) -> list[str]:
         """Return the ids of the stored requests or runs that start with a hexadecimal prefix."""

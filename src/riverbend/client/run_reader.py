@@ -169,7 +169,9 @@ class RunReader(BaseClient):
         except NotFoundError:
             if run_id not in self._own_runs:
                 raise
-            submission = hub_calls.SubmitRun(self._own_runs[run_id], omits_partials=True)
+            submission = hub_calls.SubmitRun(
+                self._own_runs[run_id], omits_partials=True, was_admitted=True
+            )
             status = await self._submitter.send_submission(submission)
         return await self._show_run(run_id, status)
 

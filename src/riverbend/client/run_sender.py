@@ -131,13 +131,19 @@ class RunSender(RunReader):
             is_key_new=is_key_new,
             omits_partials=True,
             is_unchecked=is_unchecked,
+            was_admitted=not is_key_new and self._was_run_admitted(run.compute_id()),
         )
         status = await self._submitter.send_submission(call)
+        if not run.is_check:
+            self._store.save_admission(run.compute_id())
         if len(self._own_runs) >= _MAX_OWN_RUN_COUNT:
             del self._own_runs[next(iter(self._own_runs))]
         self._own_run_ids.add(run.compute_id())
         self._own_runs[run.compute_id()] = signed
         return status
+
+    def _was_run_admitted(self, run_id: str) -> bool:
+        return run_id in self._own_run_ids or self._store.has_admission(run_id)
 
     async def _is_run_admitted(self, run: RunDocument) -> bool:
         """After False, the hub admits no earlier submission of run, so a refusal is final."""

@@ -232,22 +232,24 @@ class Listings:
         if call.request_id is None:
             self._check_list([] if call.allows_omissions else None)
         rows = self._state.store.execute(
-            "SELECT sequence, title, author, document FROM catalogs"
+            "SELECT sequence, id, title, author, document FROM catalogs"
             " CROSS JOIN requests ON id = request_id AND author = signer"
             " WHERE is_catalog AND state = 'integrated' AND coalesce(id = :id, 1)"
             f" AND {_build_visibility_filter(caller)} ORDER BY sequence DESC",
             {"id": call.request_id, "name": caller.name, "group": caller.group},
         ).fetchall()
         catalogs = []
-        for sequence, title, author, document in rows:
-            signed = decode(document, Signed)
+        owners = self._state.owners
+        for sequence, request_id, title, author, document in rows:
+            served = owners.served_catalogs.get(request_id)
+            signed = served or decode(document, Signed)
             catalog = decode(signed.payload, CatalogDocument)
             if call.request_id and not call.allows_omissions:
                 self._check_later_publication(sequence, author, catalog)
             lost_owners = self._list_lost_partials(catalog)
             if lost_owners is not None or call.request_id:
                 consents = self._get_consents(sequence, lost_owners or set())
-                is_durable = catalog.request_id not in self._state.owners.catalog_versions
+                is_durable = bool(served) or request_id not in owners.catalog_versions
                 catalogs.append(CatalogRow(title, author, signed, consents, is_durable))
         return catalogs
 

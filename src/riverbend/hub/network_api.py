@@ -87,9 +87,13 @@ class NetworkApi:
     async def _publish_catalog(self, caller: Identity, call: PublishCatalog) -> None:
         await self._commit_command(commands.StoreCatalog(call.catalog, caller.name))
         request_id = decode(call.catalog.payload, CatalogDocument).request_id
-        names = self._state.votes.get_votes(request_id)
+        state = self._state
+        names = state.votes.get_votes(request_id)
         if not await self._wait_until_stored(
-            lambda version: is_catalog_durable(self._state.owners, version, names)
+            lambda version: (
+                request_id not in state.owners.catalog_versions
+                and is_catalog_durable(state.owners, version, names)
+            )
         ):
             raise self._build_storage_error("the hub has the catalog's key", "it")
 

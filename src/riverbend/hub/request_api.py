@@ -66,7 +66,7 @@ class RequestApi:
         register(hub_calls.RefuseAttempts, ["researcher"], self._refuse_attempts)
         register(hub_calls.GetRequestDocument, [*_USER_ROLES, "owner"], self._get_request_document)
         register(hub_calls.GetRequestStatus, _USER_ROLES, self._get_request_status)
-        register(hub_calls.GetRequestState, _USER_ROLES, self._get_request_state)
+        register(hub_calls.GetRequestState, [*_USER_ROLES, "owner"], self._get_request_state)
         register(hub_calls.ListRequests, _USER_ROLES, self._list_requests)
         register(hub_calls.ListApprovals, _USER_ROLES, self._list_approvals)
         register(hub_calls.ListAbsentOwners, _USER_ROLES, self._list_absent_owners)

@@ -49,7 +49,8 @@ class CatalogRow(msgspec.Struct, frozen=True, array_like=True):
     # By dataset: its DecisionState, "removed", or RESTORED_REASON if its partial is lost.
     # The hub serves only those that are "approved".
     consents: dict[str, str]
-    # False while a restore could bring an earlier publication back. The hub then serves no partial.
+    # False if a restore could bring an earlier publication back, and a lost history may have served
+    # this one. The hub then serves no partial.
     is_durable: bool = True
 
 

@@ -282,6 +282,8 @@ class SubmitRun(Call[RunStatus], frozen=True):
     omits_partials: bool = False
     # Whether the client has not read the request. The call is then refused if that needs_run_check.
     is_unchecked: bool = False
+    # Whether the client has seen the hub admit this run before.
+    was_admitted: bool = False
 
     def is_refusal_final(self, error: BaseException) -> bool:
         # These follow from the signed bytes or from a final state, or else the log records them.
@@ -604,6 +606,8 @@ class ReturnedRequest(msgspec.Struct, frozen=True, array_like=True):
     request: Signed
     submitted_at: Count
     endorsements: list[Signed] = []
+    # The final state that the hub has shown to a hospital which voted against the request.
+    outcome: CancellationCause | None = None
 
 
 class ReturnRecords(Call[None], frozen=True):

@@ -45,3 +45,5 @@ class NetworkRecords(msgspec.Struct, frozen=True):
     departures: dict[Name, Departure] = {}
     # The hospitals whose first connection, admission or removal too few hospitals have stored.
     uncertain_names: list[Name] = []
+    # The requests whose entry of catalogs too few hospitals have stored.
+    uncertain_catalog_ids: list[Name] = []

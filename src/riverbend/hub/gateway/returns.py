@@ -49,8 +49,13 @@ def _skip_invalid_record(holder: Identity) -> Iterator[None]:
         _logger.error("refused a record", extra={"holder": holder.name, "reason": str(error)})
 
 
-def verify_request(verifier: Verifier, returned: hub_calls.ReturnedRequest) -> commands.AddRequest:
-    """Check the author's signature, and that any endorsements approve it for every dataset."""
+def verify_request(
+    verifier: Verifier, returned: hub_calls.ReturnedRequest, holder: str = ""
+) -> commands.AddRequest:
+    """Check the author's signature, and that any endorsements approve it for every dataset.
+
+    Only a hospital that the request names, as holder, can return another outcome.
+    """
     signed = returned.request
     request = decode(signed.payload, RequestDocument)
     if verifier.verify("request", signed).name != request.author:
@@ -66,7 +71,11 @@ def verify_request(verifier: Verifier, returned: hub_calls.ReturnedRequest) -> c
         approved_datasets.append(record.dataset)
     if approved_datasets and set(approved_datasets) != set(request.draft.datasets):
         raise PermissionDeniedError(f"request {request_id[:12]} lacks an approval")
-    return commands.AddRequest(signed, returned.submitted_at, True, returned.endorsements)
+    if returned.outcome and holder not in map(get_owner, request.draft.datasets):
+        raise PermissionDeniedError(f"request {request_id[:12]} does not name {holder}")
+    return commands.AddRequest(
+        signed, returned.submitted_at, True, returned.endorsements, returned.outcome
+    )
 
 
 def verify_record(credentials: Credentials, record: RunRecord) -> commands.ReturnedRun:
@@ -155,6 +164,7 @@ class ReturnApi:
             departures=records.departures,
             uncertain_names=records.uncertain_names,
             is_restored=call.is_restored,
+            uncertain_catalog_ids=records.uncertain_catalog_ids,
         )
         for signed in records.memberships:
             with _skip_invalid_record(caller):
@@ -175,7 +185,7 @@ class ReturnApi:
         additions, runs = [], []
         for request in call.requests:
             with _skip_invalid_record(caller):
-                additions.append(verify_request(self._credentials.verifier, request))
+                additions.append(verify_request(self._credentials.verifier, request, caller.group))
             await asyncio.sleep(0)
         await self._link.call(messages.CommitRequests(additions))
         for record in call.runs:

@@ -150,7 +150,12 @@ class RunApi:
             admission = Admission.from_document(
                 signed, document, self._get_unix_milliseconds(), int(waited_milliseconds)
             )
-            admission = replace(admission, attempt_id=call.attempt_id, is_key_new=call.is_key_new)
+            admission = replace(
+                admission,
+                attempt_id=call.attempt_id,
+                is_key_new=call.is_key_new,
+                was_admitted=call.was_admitted,
+            )
             if found := await self._admissions.submit_input(
                 admission, False, admission.count_bytes()
             ):

@@ -8,7 +8,7 @@ from riverbend.node.store import Command, StoreRevocations
 from riverbend.protocol.documents import RunDocument, get_owner
 from riverbend.protocol.encoding import Count, Name, Signed, encode
 from riverbend.protocol.fits import is_counted_run
-from riverbend.protocol.hub_calls import Report
+from riverbend.protocol.hub_calls import CancellationCause, Report
 from riverbend.protocol.network_records import Departure
 from riverbend.protocol.reservations import EpsilonTotals
 from riverbend.transport.identity import Identity, RevocationList
@@ -64,6 +64,7 @@ class Admission(_Record, frozen=True):
     is_key_new: bool = False
     # Whether it counts toward max_runs. See protocol/fits.py.
     is_counted: bool = True
+    was_admitted: bool = False
 
     def count_bytes(self) -> int:
         """Return an upper bound on the encoded size. The other texts also occur in signed."""
@@ -227,6 +228,8 @@ class AddRequest(Command, frozen=True):
     is_returned: bool = False
     # Every dataset's approval, if the holder has the request as integrated.
     endorsements: list[Signed] = []
+    # As in ReturnedRequest.
+    outcome: CancellationCause | None = None
 
 
 class RefuseRunAttempts(Command, frozen=True):
@@ -290,6 +293,7 @@ class MergeNetworkRecords(Command, frozen=True):
     departures: dict[Name, Departure] = {}
     uncertain_names: list[Name] = []
     is_restored: bool = False
+    uncertain_catalog_ids: list[Name] | None = None
 
 
 class ReopenRun(FencedCommand, frozen=True):

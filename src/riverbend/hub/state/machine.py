@@ -191,7 +191,7 @@ class HubState:
             case commands.StoreMembership():
                 self._store_membership(command)
             case commands.StoreCatalog():
-                self.owners.merge_catalog(command.catalog, command.signer)
+                self.owners.publish_catalog(command.catalog, command.signer)
             case StoreRevocations():
                 self._store_revocations(command.revocations)
                 self.generations.resolve_removals()
@@ -209,7 +209,8 @@ class HubState:
                 self._store_revocations(command.revocations)
                 self.departures.merge_departures(command.departures)
                 for item in command.catalogs:
-                    _catch_refusal(self.owners.merge_catalog, item.catalog, item.signer)
+                    arguments = item.catalog, item.signer, command.uncertain_catalog_ids
+                    _catch_refusal(self.owners.merge_catalog, *arguments)
                 return self.owners.get_network_records()
             case commands.ReopenRun():
                 if error := self.generations.find_access_error():
@@ -252,8 +253,9 @@ class HubState:
             quotas[request_id] = self.requests.load_quota(request_id)
         quota = quotas[request_id]
         is_pending = quota.state == "pending"
-        error = generations.find_outcome_error(request_id) if is_pending else None
-        if error := error or generations.find_key_error(admission):
+        if is_pending and (outcome_error := generations.find_outcome_error(request_id)):
+            raise outcome_error
+        if error := generations.find_key_error(admission):
             raise error
         if is_pending:
             self.attempts.refuse_attempts(admission.run_id, generations.current)
@@ -289,6 +291,8 @@ class HubState:
             self.votes.update_decisions(request_id, request.draft.datasets)
         if approvals:
             self.votes.adopt_integration(request_id, approvals)
+        elif command.outcome:
+            self.votes.set_outcome(request_id, command.outcome)
 
     def _withdraw_request(self, request_id: str) -> None:
         # A veto would outrank a rejection that the hub has shown and lost.
@@ -393,14 +397,9 @@ class HubState:
         return outcomes
 
     def _confirm_catalogs(self) -> None:
-        versions = self.owners.catalog_versions
-        remaining_versions = {
-            request_id: version
-            for request_id, version in versions.items()
-            if not is_catalog_durable(self.owners, version, self.votes.get_votes(request_id))
-        }
-        if remaining_versions != versions:
-            self.owners.set_catalog_versions(remaining_versions)
+        for request_id, version in sorted(self.owners.catalog_versions.items()):
+            if is_catalog_durable(self.owners, version, self.votes.get_votes(request_id)):
+                self.owners.confirm_catalog(request_id)
 
     def _apply_ledger_changes(self, logged: commands.LoggedReport) -> None:
         owner, report = logged.owner, logged.report

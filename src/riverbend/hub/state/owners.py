@@ -1,6 +1,7 @@
 """The hospitals of the network, with their sessions, memberships and datasets."""
 
 import zlib
+from collections.abc import Container
 
 import msgspec
 
@@ -81,6 +82,9 @@ class OwnerTable:
         encoded = store.fetch_value("SELECT value FROM settings WHERE name = 'catalog_versions'")
         # By request id: the NetworkRecords.version of a publication until that is durable.
         self.catalog_versions = decode(encoded, dict[str, int]) if encoded else {}
+        encoded = store.fetch_value("SELECT value FROM settings WHERE name = 'served_catalogs'")
+        # For those of them that no history can have served: the last durable CatalogDocument.
+        self.served_catalogs = decode(encoded, dict[str, Signed]) if encoded else {}
 
     def is_synced(self, owner: str) -> bool:
         """Return whether the hub's copy of owner's ledger is confirmed in this generation."""
@@ -157,6 +161,8 @@ class OwnerTable:
                 record.admission_version = self._store.get_setting("records_version")
         record.copy_state = copy_state
         self.unsaved_names.add(owner)
+        if copy_state == "lost" and self.served_catalogs:
+            self._set_served_catalogs({})
         if copy_state == "confirmed":
             self.unsynced_names.discard(owner)
         else:
@@ -258,26 +264,63 @@ class OwnerTable:
         self.advance_records_version()
         return membership
 
-    def merge_catalog(self, signed: Signed, signer: str) -> None:
-        """Store a CatalogDocument unless signer has a later one. Its request may return later."""
-        catalog = decode(signed.payload, CatalogDocument)
-        query = "SELECT document FROM catalogs WHERE request_id = ? AND signer = ?"
-        if encoded := self._store.fetch_value(query, catalog.request_id, signer):
-            previous = decode(decode(encoded, Signed).payload, CatalogDocument)
-            if previous.get_rank() >= catalog.get_rank():
-                return
-        row = (catalog.request_id, signer, encode(signed))
-        self._store.execute("INSERT OR REPLACE INTO catalogs VALUES (?, ?, ?)", row)
-        self.advance_records_version()
-        # Without an earlier publication, here or at an unsynced hospital, none can come back.
-        if encoded or self.unsynced_names:
-            version = self._store.get_setting("records_version")
-            self.set_catalog_versions(self.catalog_versions | {catalog.request_id: version})
+    def publish_catalog(self, signed: Signed, signer: str) -> None:
+        """Merge an author's CatalogDocument. The one that it replaces is served meanwhile."""
+        request_id = decode(signed.payload, CatalogDocument).request_id
+        served = self.served_catalogs.get(request_id)
+        if request_id not in self.catalog_versions:
+            served = self._find_catalog(request_id, signer)
+        self.merge_catalog(signed, signer)
+        # The author may repeat a publication that a lost history has served.
+        is_lost = any(map(self.is_copy_lost, self.unsynced_names - self.removed_names))
+        if served and request_id in self.catalog_versions and not is_lost:
+            self._set_served_catalogs(self.served_catalogs | {request_id: served})
 
-    def set_catalog_versions(self, versions: dict[str, int]) -> None:
-        """Store catalog_versions."""
-        self.catalog_versions = versions
-        self._store.set_setting("catalog_versions", encode(versions))
+    def merge_catalog(
+        self, signed: Signed, signer: str, uncertain_ids: Container[str] | None = None
+    ) -> None:
+        """Store a CatalogDocument unless signer has a later one. Its request may return later.
+
+        uncertain_ids are the uncertain_catalog_ids of the hospital that has returned it.
+        """
+        catalog = decode(signed.payload, CatalogDocument)
+        request_id, previous = catalog.request_id, self._find_catalog(catalog.request_id, signer)
+        rank = decode(previous.payload, CatalogDocument).get_rank() if previous else ()
+        if rank < catalog.get_rank():
+            row = (request_id, signer, encode(signed))
+            self._store.execute("INSERT OR REPLACE INTO catalogs VALUES (?, ?, ?)", row)
+            self.advance_records_version()
+            # Without an earlier publication, here or at an unsynced hospital, none can come back.
+            if previous or self.unsynced_names:
+                version = self._store.get_setting("records_version")
+                self._set_catalog_version(request_id, version)
+        was_durable = uncertain_ids is not None and request_id not in uncertain_ids
+        if was_durable and rank <= catalog.get_rank():
+            self.confirm_catalog(request_id)
+
+    def confirm_catalog(self, request_id: str) -> None:
+        """Serve the stored CatalogDocument of request_id, and tell the hospitals so."""
+        if request_id in self.catalog_versions:
+            self._set_catalog_version(request_id, 0)
+            self.advance_records_version()
+
+    def _find_catalog(self, request_id: str, signer: str) -> Signed | None:
+        query = "SELECT document FROM catalogs WHERE request_id = ? AND signer = ?"
+        encoded = self._store.fetch_value(query, request_id, signer)
+        return decode(encoded, Signed) if encoded else None
+
+    def _set_catalog_version(self, request_id: str, version: int) -> None:
+        """Delete the request's entry of served_catalogs, and of catalog_versions for version 0."""
+        self.catalog_versions[request_id] = version
+        if not version:
+            del self.catalog_versions[request_id]
+        self._store.set_setting("catalog_versions", encode(self.catalog_versions))
+        if self.served_catalogs.pop(request_id, None):
+            self._set_served_catalogs(self.served_catalogs)
+
+    def _set_served_catalogs(self, catalogs: dict[str, Signed]) -> None:
+        self.served_catalogs = catalogs
+        self._store.set_setting("served_catalogs", encode(catalogs))
 
     def advance_records_version(self) -> None:
         """Note that the revocation list or another of the NetworkRecords has changed."""
@@ -300,6 +343,7 @@ class OwnerTable:
                 uncertain_names=[
                     name for name, item in records if item.removal_version or item.admission_version
                 ],
+                uncertain_catalog_ids=sorted(self.catalog_versions),
             )
         return self._network_records
 

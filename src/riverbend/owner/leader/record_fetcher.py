@@ -15,6 +15,7 @@ from riverbend.consensus.replica import Replica
 from riverbend.node.base import commit_command, get_unix_milliseconds
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.hub_link import HubLink
+from riverbend.owner.leader.outcome_fetcher import OutcomeFetcher
 from riverbend.owner.state.commands import FinishFetch, KeepRequest, Settle
 from riverbend.owner.state.debits import NO_SENDER
 from riverbend.owner.state.machine import OwnerState
@@ -119,7 +120,9 @@ class RecordFetcher:
         """Store whatever is missing, until cancelled."""
         session_id = self._state.session_id
         request_fetch = self._link.tasks.create_task(self._fetch_missing_requests())
+        outcomes = OutcomeFetcher(self._state, self._replica, self._link)
         while True:
+            outcomes.start_due_fetch()
             # An adopted debit can be held. Its record is fetched only after its verdict.
             awaits_verdict = not self.has_caught_up and not all(
                 debit.partial or debit.sender == NO_SENDER

@@ -77,6 +77,8 @@ class Governance:
         self.data_owners = store.open_table("data_owners", DataOwnerEntry)
         # By request id and dataset.
         self.requests = store.open_table("requests", RequestRecord, is_lazy=True)
+        # The position of the last rejection, revocation or veto that this process has applied.
+        self.last_block_position = 0
         # By request id, dataset and researcher, for the requests with is_library.
         self._library_debit_counts = store.open_table("library_debit_counts", int, is_lazy=True)
         # The current import of each dataset.
@@ -165,6 +167,7 @@ class Governance:
 
     def _update_request(self, key: tuple[str, str], **fields: Any) -> None:
         self.requests[key] = self.requests[key]._replace(**fields)
+        self.last_block_position = fields.get("block_position", self.last_block_position)
 
     def list_dataset_names(self) -> list[str]:
         """Return the datasets that have a budget, which a recovery can restore without rows."""

@@ -19,12 +19,28 @@ class KeptRequests:
     _ledger: Ledger
 
     def add_request(self, item: ReturnedRequest) -> None:
-        """Store a request, or note that it has a later decision."""
+        """Store a request, or note that it has a later decision or an outcome."""
+        request_id = compute_request_id(item.request.payload)
         self._store.execute(
             "INSERT INTO decided_requests VALUES (?1, ?2, ?3)"
-            " ON CONFLICT DO UPDATE SET position = ?2",
-            (compute_request_id(item.request.payload), self._ledger.position, encode(item)),
+            " ON CONFLICT DO UPDATE SET position = ?2, request = iif(?4, ?3, request)",
+            (request_id, self._ledger.position, encode(item), bool(item.outcome)),
         )
+
+    def find_request(self, request_id: str) -> ReturnedRequest | None:
+        """Return what add_request has stored."""
+        query = "SELECT request FROM decided_requests WHERE id = ?"
+        encoded = self._store.fetch_value(query, request_id)
+        return decode(encoded, ReturnedRequest) if encoded else None
+
+    def list_blocked_ids(self) -> list[str]:
+        """Return the requests that are blocked here and not integrated, newest block first."""
+        self._store.flush_tables()
+        rows = self._store.execute(
+            "SELECT id FROM requests WHERE integration_position = 0 AND block_position"
+            " ORDER BY block_position DESC"
+        )
+        return [request_id for (request_id,) in rows]
 
     def list_missing_ids(self) -> list[str]:
         """Return the requests with a vote that are neither stored nor integrated."""
@@ -54,8 +70,9 @@ class KeptRequests:
         )
         for position, request_id, integration_position in rows.fetchall():
             if not integration_position:
-                query = "SELECT request FROM decided_requests WHERE id = ?"
-                yield position, decode(self._store.fetch_value(query, request_id), ReturnedRequest)
+                item = self.find_request(request_id)
+                assert item
+                yield position, item
                 continue
             record = self._ledger.read_record(integration_position)
             entry = record.entry

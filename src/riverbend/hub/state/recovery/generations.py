@@ -12,7 +12,7 @@ from riverbend.hub.state.votes import VoteTable, derive_outcome
 from riverbend.node.store import Store
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.network_records import MembershipDocument
-from riverbend.system.errors import UnavailableError
+from riverbend.system.errors import ConflictError, RiverbendError, UnavailableError
 from riverbend.transport.identity import Identity, RevocationList
 
 # Far above any time in Unix milliseconds, and far below the largest Count.
@@ -247,12 +247,21 @@ class Generations:
             return None
         return self.find_window_error() or self.find_revocation_error()
 
-    def find_key_error(self, admission: Admission) -> UnavailableError | None:
-        """Return an error if an absent hospital may hold a closure for an unknown run's key."""
+    def find_key_error(self, admission: Admission) -> RiverbendError | None:
+        """Return an error if a hospital may have answered an unknown run's key before."""
         if admission.is_key_new:
             return None
         advice = "for this idempotency_key; if the run is new, submit it without a key"
-        return self._find_result_error(admission.owners, advice)
+        error = self._find_result_error(admission.owners, advice)
+        if error or not admission.was_admitted:
+            return error
+        names = self._owners.get_loss_positions().keys() & admission.owners
+        if names := names - self._owners.removed_names:
+            return ConflictError(
+                f"the hub has lost run {admission.run_id}, and {min(names)} may have lost its "
+                "answer to it; nothing was charged now, and a new run needs another idempotency_key"
+            )
+        return None
 
     def find_resumption_error(self, run: Run) -> UnavailableError | None:
         """Return an error if an absent hospital may hold a closure of an interrupted run."""
