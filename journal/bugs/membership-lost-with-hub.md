@@ -15,6 +15,9 @@ Independent model testers of reboots and of recovery found five cases.
 A removal or admission applies at once as before, but its call raises `UnavailableError` while most hospitals are absent. A hub that was restored without half of
 its hospitals needs `certificate revoke --generation` at the authority.
 
+A model tester of the earlier scripts found that such a failed removal was still undone by the returned admission, although its error said that the hospital "is removed". The outcome is rightly unknown: only the admin can sign
+a higher number, and the hub learns the admission's number only when its holder returns. If that admission was acknowledged, no user is served before then. The error now says that the change can be undone, and to repeat it.
+
 ## What remains
 
 With two members, the one that returns may be the removed one. In one history it was removed while it was down, and in the other nobody was. Until the other member returns, the disks and

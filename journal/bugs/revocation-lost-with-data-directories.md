@@ -14,9 +14,15 @@ Members change, and a backup or a revoked hospital can show any earlier set. Six
 
 A revocation no longer depends on the count. Every node keeps the list beside its certificate, as a client always did. A hub machine enforces it from its start, and commits it with the command that opens its store,
 so the first command of a generation has it. No sync or run completes before most stores have opened. A machine that has lost its home directory needs its key back anyway, and the guide now copies
-the authority's list there before the start. It used to publish that list after the start, which left the interval in which both cases occurred.
+the authority's list there before the start. It used to publish that list only after the start, which left the interval in which both cases occurred.
 
-A list that shows revocations which a rebooted hub's state lacks also reveals a rollback of the data disks, as a hospital's list did before.
+## Two regressions
+
+An independent model tester of the operator's tools found both on real processes.
+
+- The first version took an entry of a machine's list that the state lacked for proof of a rollback. The authority's list can have unpublished entries, so after a mere power loss that voided every approval.
+  Such an entry now shows a rollback only if a hospital returns it before it can have got it from this generation. Ignoring the entries would have hidden a rollback that a hospital's list showed before.
+- The guide had dropped the publication after a restore. Earlier releases do not read `NAME.crl`, so going back to one let a revoked researcher in. The step is back, and the way back now names the file that those releases read.
 
 ## The alternative
 

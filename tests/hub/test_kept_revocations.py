@@ -55,9 +55,21 @@ def test_an_erased_hub_that_only_a_new_hospital_has_reached_refuses_a_revoked_us
     assert network.hospitals["d"].network_records.revocation_list
 
 
-@pytest.mark.parametrize(("is_rolled_back", "expected"), [(False, "rebooted"), (True, "lost")])
-def test_the_kept_list_shows_a_rollback_of_the_data_disks(network, is_rolled_back, expected):
-    network.publish_revocations("rika")
-    backup = "before the run" if is_rolled_back else network.hub.create_backup()
-    network.restore(backup, "machine image", keeps_revocation_file=True)
-    assert get_copy_state(network.a) == expected
+def test_the_kept_list_does_not_hide_a_rollback_of_the_data_disks(network):
+    network.set_membership("b", True, network.issue_credentials("former", "admin", "consortium"))
+    network.publish_revocations("former")
+    network.restore("before the run", "machine image", keeps_revocation_file=True)
+    network.sync("a")
+    assert get_copy_state(network.c) == "lost"
+    network.sync("bc")
+    assert network.list_members() == "ac"
+
+
+def test_an_unpublished_revocation_in_the_kept_list_shows_no_loss(network):
+    network.authority.revoke_certificates("rika")
+    shutil.copyfile(network.authority.revocation_list_path, network.hub.revocation_path)
+    for _ in range(2):
+        network.restore(network.hub.create_backup(), None, keeps_revocation_file=True)
+        network.a.open_session()
+        network.sync("a")
+        assert get_copy_state(network.c) == "rebooted"

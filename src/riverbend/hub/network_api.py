@@ -124,4 +124,8 @@ class NetworkApi:
             raise ConflictError(f"a later removal or admission of {owner} has replaced this one")
         if not is_durable:
             effect = "removed" if membership.is_removed else "admitted"
-            raise self._build_storage_error(f"{owner} is {effect}", "that")
+            error = self._build_storage_error(f"{owner} is {effect} for now", "that")
+            raise UnavailableError(
+                f"{error}; a restore, or a change that a hospital returns after one, can undo it, "
+                "so repeat this call until it succeeds"
+            )

@@ -175,7 +175,7 @@ class HubState:
             case commands.OpenStore():
                 self.blobs.open_store(command)
                 self.generations.start_generation(command.incarnation)
-                self.generations.detect_rollback(command.revocations)
+                self.generations.record_kept_revocations(command.revocations)
                 self._store_revocations(command.revocations)
             case commands.ShareDeadlines():
                 self.on_deadlines(command)

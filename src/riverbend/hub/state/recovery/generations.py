@@ -10,7 +10,7 @@ from riverbend.hub.state.run import Run
 from riverbend.hub.state.verdicts import VerdictRule
 from riverbend.hub.state.votes import VoteTable, derive_outcome
 from riverbend.node.store import Store
-from riverbend.protocol.encoding import Signed, decode
+from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.network_records import MembershipDocument
 from riverbend.system.errors import ConflictError, RiverbendError, UnavailableError
 from riverbend.transport.identity import Identity, RevocationList
@@ -66,6 +66,7 @@ class Generations:
         """Keep only what is signed or confirmed, and make every hospital sync again."""
         self._set_generation(0)
         self._set_sync_window(True)
+        self._set_kept_serial_numbers(frozenset())
         self._votes.tentative_outcomes.clear()
         self._votes.suspend_withdrawals()
         self._results.interrupt_runs()
@@ -87,13 +88,21 @@ class Generations:
         for name in sorted(self._owners.unsynced_names):
             self.lose_copy(name, keeps_session=name == reporter)
 
-    def detect_rollback(self, kept_revocations: RevocationList) -> None:
-        """Record a loss if a rebooted hub lacks a revocation that one of its machines has kept."""
-        if kept_revocations.serial_numbers - self._store.revocations.serial_numbers and any(
-            record.copy_state == "rebooted" for record in self._owners.records.values()
-        ):
-            self._record_loss()
-            self.report_double_losses("")
+    def record_kept_revocations(self, revocations: RevocationList) -> None:
+        """Note the entries of a machine's NAME.crl that the state lacks, before they are stored.
+
+        They may never have been published, so they show a rollback only if a hospital has them.
+        """
+        if serial_numbers := revocations.serial_numbers - self._store.revocations.serial_numbers:
+            self._set_kept_serial_numbers(self._get_kept_serial_numbers() | serial_numbers)
+
+    def _get_kept_serial_numbers(self) -> frozenset[str]:
+        query = "SELECT value FROM settings WHERE name = 'kept_serial_numbers'"
+        encoded = self._store.fetch_value(query)
+        return decode(encoded, frozenset[str]) if encoded else frozenset()
+
+    def _set_kept_serial_numbers(self, serial_numbers: frozenset[str]) -> None:
+        self._store.set_setting("kept_serial_numbers", encode(sorted(serial_numbers)))
 
     def report_double_losses(self, reporter: str) -> None:
         """Make each hospital that took this rollback for a power loss append a LossEntry.
@@ -139,9 +148,10 @@ class Generations:
         if command.is_history_lost and record.copy_state != "lost":
             lost_names.add(holder)
         # A hospital gets its list only from the hub.
-        lacks_revocations = (
-            command.revocations.serial_numbers - self._store.revocations.serial_numbers
-        )
+        known_numbers = self._store.revocations.serial_numbers
+        if not record.has_returned_records:
+            known_numbers -= self._get_kept_serial_numbers()
+        lacks_revocations = command.revocations.serial_numbers - known_numbers
         if lacks_revocations and record.copy_state == "rebooted":
             lost_names.add(holder)
         # A synced hospital has told all that it knew. Its own restore can bring back other records.
