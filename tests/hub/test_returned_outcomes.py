@@ -57,3 +57,18 @@ def test_a_hospital_that_the_request_does_not_name_returns_no_outcome(pending_ne
     item = replace(hub_calls.ReturnedRequest(network.request, 0), outcome="rejected")
     network.c.call(hub_calls.ReturnRecords([item]))
     assert network.get_request_state() == "pending"
+
+
+def test_a_veto_outranks_the_rejection_that_follows_it_in_one_report(pending_network):
+    network = pending_network
+    network.submit_request("a")
+    session, network.a.session = network.a.session, None
+    with pytest.raises(UnavailableError, match="did not answer"):
+        network.withdraw_request()
+    network.a.append_record(hub_calls.Cancellation(network.request_id, "a/visits", "withdrawn"))
+    network.a.decide("reject")
+    network.a.session = session
+    network.a._send_receipt(len(network.a.ledger) - 1)
+    assert network.get_request_state() == "withdrawn"
+    restore_hub(network, "empty")
+    assert network.get_request_state() == "withdrawn"

@@ -64,9 +64,10 @@ def _catch_refusal(function: Callable[..., Result], *arguments: object) -> Resul
 
 
 def _list_decision_records(owner: str, report: Report) -> list[DecisionRecord]:
-    """Return the records in report about owner's own datasets."""
+    """Return the records in report about owner's own datasets, in the order of its ledger."""
     records = [DecisionRecord.from_endorsement(signed) for signed in report.endorsements]
     records += [DecisionRecord.from_veto(*veto) for veto in report.vetoes]
+    records.sort(key=lambda record: record.position)
     return [record for record in records if get_owner(record.dataset) == owner]
 
 
