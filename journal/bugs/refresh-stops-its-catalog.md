@@ -21,4 +21,4 @@ In one history the refresh was served, and the earlier cells would undo it. In t
 
 ## Tests
 
-`tests/hub/test_lost_publications.py`, from `test_the_earlier_cells_are_served_while_a_restore_could_lose_a_refresh` on. That one replaces a test which required the refusal.
+`tests/hub/test_lost_publications.py`, from `test_the_earlier_cells_are_served_while_a_restore_could_lose_a_refresh` on. That one replaces a test which required the refusal. The remainder is an expected failure in `tests/hub/test_restore_limits.py`.

@@ -7,6 +7,7 @@ import pytest
 from riverbend import ConflictError, NotFoundError, UnavailableError
 from tests.hub.test_closures import finish_run
 from tests.hub.test_departures import restore_hub, retire_hospital
+from tests.hub.test_lost_publications import get_served_number, start_refresh
 from tests.hub.test_network_records import list_requests
 
 
@@ -116,3 +117,12 @@ def test_a_rejection_without_a_stored_outcome_is_read_in_a_network_of_two(pendin
     network.sync("b")
     retire_hospital(network, "a")
     assert network.get_request_state() == "rejected"
+
+
+@mark_limit("either run may have been served last")
+def test_a_catalog_is_served_after_a_restore_during_its_refresh(network):
+    start_refresh(network)
+    network.restore(network.hub.create_backup())
+    network.sync("a")
+    network.confirm_revocations()
+    assert get_served_number(network)
