@@ -3,11 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
-from riverbend.protocol.hub_calls import LOST_RESULT_MESSAGE, MAX_RUNS_MESSAGE
+from riverbend.protocol.hub_calls import LOST_KEY_MESSAGE, LOST_RESULT_MESSAGE, MAX_RUNS_MESSAGE
 from tests.faults import history as model
 from tests.faults.checker.report import Report
 from tests.faults.test_checker import (
     EPSILON,
+    SECOND,
     add_copy,
     add_unresolved_debit,
     build_history,
@@ -99,6 +100,24 @@ def refuse_resumption_below_max_runs(history, is_invalid):
     history.late_claim = history.refusal = None
     add_fault(history, 6.8, "restore_group", "hub", backup_at=5)
     return add_refused_resumption(history, is_invalid, MAX_RUNS_MESSAGE)
+
+
+def refuse_lost_key_without_double_loss(history, is_invalid):
+    history.late_claim = history.refusal = None
+    if is_invalid:
+        add_fault(history, 6.8, "restore_group", "hub", backup_at=5)
+    else:
+        lose_both_copies(history)
+    return add_refused_resumption(history, True, LOST_KEY_MESSAGE)
+
+
+def reject_request_without_rejection_of_absent_hospital(history, is_invalid):
+    add_fault(history, 20, "restore_group", "hub", backup_at=5)
+    if not is_invalid:
+        fields = {"request_id": "request", "dataset": SECOND, "kind": "reject"}
+        history.additions.append(model.Decision(**fields, **build_interval(19)))
+    add_request_read(history, 30, "rejected", "pending", "unknown")
+    return "request_state_follows_from_decisions"
 
 
 def lose_result_with_hospital_that_sent_nothing(history, is_invalid):
@@ -236,6 +255,8 @@ def leave_debit_unresolved_after_sync(history, is_invalid):
         lose_run_again_without_restore,
         refuse_resumption_of_integrated_request,
         refuse_resumption_below_max_runs,
+        refuse_lost_key_without_double_loss,
+        reject_request_without_rejection_of_absent_hospital,
         lose_result_with_hospital_that_sent_nothing,
         reverse_reads_after_sync,
         ignore_approval_after_sync,

@@ -248,9 +248,9 @@ def test_the_returned_refreshes_of_a_lost_history_replace_no_later_one(create_cl
     back_up_hub(cluster, tmp_path)
     cluster.stop(*second_names)
     with connect_with_copies(cluster) as rika, cluster.connect("admin") as admin:
-        for _ in range(2):
-            lost = rika.execute_run(request_id, datasets=cluster.datasets[:1])
-            assert not lost.is_published and rika.get_catalog(request_id).run_id == lost.run.id
+        lost = [rika.execute_run(request_id, datasets=cluster.datasets[:1]) for _ in range(2)]
+        assert not any(result.is_published for result in lost)
+        assert rika.get_catalog(request_id).run_id == lost[0].run.id
         cluster.stop(*first_names)
         restore_hub(cluster, tmp_path)
         for name in second_names:

@@ -49,6 +49,7 @@ STALE_MEMBERSHIP_MESSAGE = "a restore of the hub overtook this change"
 STALE_ATTEMPT_MESSAGE = "the submission may precede a refusal of its run"
 # The start of the ConflictError for a final run with a partial that its hospital has lost too.
 LOST_RESULT_MESSAGE = "the hub lost the result"
+LOST_KEY_MESSAGE = "the hub lost the run of this idempotency_key"
 MAX_RUNS_MESSAGE = "the request has used all of its max_runs"
 
 

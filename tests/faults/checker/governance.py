@@ -98,7 +98,12 @@ def _follows_from_decisions(request, operation):
     if view.run_count:
         return False
     if view.state == "rejected":
-        return "rejected" in states
+        # A hospital that has vetoed it returns the outcome, also while the rejecting one is absent.
+        return "rejected" in states or any(
+            request.get_first_invocation(dataset, *_REFUSALS) < operation.completed_at
+            for dataset, state in view.decisions.items()
+            if state == "unknown"
+        )
     if view.state == "withdrawn":
         # The hospital that has vetoed it can also record a later rejection.
         return not states.isdisjoint({"pending", "rejected"}) and "revoked" not in states

@@ -7,7 +7,7 @@ Only a restore of both the hub and a hospital can lose that hospital's records.
 import functools
 import math
 
-from riverbend.protocol.hub_calls import LOST_RESULT_MESSAGE, MAX_RUNS_MESSAGE
+from riverbend.protocol.hub_calls import LOST_KEY_MESSAGE, LOST_RESULT_MESSAGE, MAX_RUNS_MESSAGE
 from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
 from tests.faults.checker.index import FINAL_RUN_STATES, Violation, get_owner
@@ -223,7 +223,7 @@ def _may_list_other_state(index, run, state, listing, read):
 
 def _may_refuse_submission(index, run, call):
     """Tell whether call, which submits a lost run again, has a cause for its refusal."""
-    if call.message.startswith((MAX_RUNS_MESSAGE, LOST_RESULT_MESSAGE)):
+    if call.message.startswith((MAX_RUNS_MESSAGE, LOST_RESULT_MESSAGE, LOST_KEY_MESSAGE)):
         return True
     restored_at = index.find_last_restore(list(index.restores), call.completed_at)
     reads = index.requests[run.submission.request_id].observations
@@ -317,7 +317,26 @@ def _may_have_lost_debit(index, owner, run, sent_at):
     )
 
 
+def _is_key_lost(index, run, call):
+    """Tell whether call refuses the key of an admitted run after its loss and a double loss."""
+    return (
+        call.message.startswith(LOST_KEY_MESSAGE)
+        and run.first_seen_at < call.invoked_at < run.ended_at
+        and index.find_run_loss(run) < call.completed_at
+        and any(
+            loss.started_at < call.completed_at
+            for owner in filter(index.has_double_loss, map(get_owner, run.submission.datasets))
+            for loss in index.get_sync_log(owner).double_losses
+        )
+    )
+
+
 def _is_lost_by_both(index, rule, subject, evidence):
+    if rule in ("run_refusals_have_a_cause", "admitted_runs_end"):
+        run = index.runs[subject]
+        calls = run.operations if rule == "admitted_runs_end" else [evidence]
+        if any(_is_key_lost(index, run, call) for call in calls):
+            return True
     if rule in ("results_stay_readable", "admitted_runs_end"):
         run = index.runs[subject]
         reads = run.operations if rule == "admitted_runs_end" else [evidence]

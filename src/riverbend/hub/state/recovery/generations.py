@@ -11,6 +11,7 @@ from riverbend.hub.state.verdicts import VerdictRule
 from riverbend.hub.state.votes import VoteTable, derive_outcome
 from riverbend.node.store import Store
 from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.protocol.hub_calls import LOST_KEY_MESSAGE
 from riverbend.protocol.network_records import MembershipDocument
 from riverbend.system.errors import ConflictError, RiverbendError, UnavailableError
 from riverbend.transport.identity import Identity, RevocationList
@@ -268,8 +269,8 @@ class Generations:
         names = self._owners.get_loss_positions().keys() & admission.owners
         if names := names - self._owners.removed_names:
             return ConflictError(
-                f"the hub has lost run {admission.run_id}, and {min(names)} may have lost its "
-                "answer to it; nothing was charged now, and a new run needs another idempotency_key"
+                f"{LOST_KEY_MESSAGE}, and {min(names)} may have lost its answer to it; nothing was "
+                "charged now, and a new run needs another key"
             )
         return None
 
