@@ -48,6 +48,8 @@ def test_group_is_restored_after_most_founders_were_replaced(group, backup_time,
     first.call("put_value", "key", 1)
 
     def create_backup():
+        # Both followers can commit an entry before the leader has written it.
+        first.call("check_progress", 10)
         first.stop()
         directory = first.back_up_disk()
         first.start()
