@@ -19,6 +19,8 @@ FORMAT_VERSION = 3
 INDEFINITE_ERRORS = ("UnavailableError", "CancelledError")
 # While the hub is available, a run closes at most this long after its deadline.
 MAX_CLOSURE_SECONDS = 1.0
+# The envelope_digest of a claim whose upload_key decrypts no slices that the tap has seen.
+UNKNOWN_UPLOAD = "unknown upload"
 # After these actions, a replica is not active until it has caught up.
 _DISK_LOSSES = (
     "cut_power",

@@ -102,6 +102,6 @@ class Tap:
             event.commitment = partial.commitment.hex()
             event.envelope_digest = hashlib.sha256(partial.envelope).hexdigest()
         elif answer.upload_key:
-            # The checker still verifies the commitment, and counts this as another envelope.
-            event.commitment, event.envelope_digest = answer.commitment.hex(), "unknown upload"
+            event.commitment = answer.commitment.hex()
+            event.envelope_digest = history.UNKNOWN_UPLOAD
         self._record_event(event)

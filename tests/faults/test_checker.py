@@ -487,6 +487,7 @@ BAD_HISTORIES = [
     ("released_partial_is_the_stored_one", set_field("ledger.debits.0.partial", [102])),
     ("released_partial_is_the_stored_one", set_field("ledger.entries.3.commitment", "other")),
     ("one_envelope_per_run", add_copy("late_claim", envelope_digest="sealed again")),
+    ("keys_follow_their_upload", set_field("envelope.envelope_digest", model.UNKNOWN_UPLOAD)),
     ("claims_have_a_saved_debit", set_field("late_claim.commitment", "uncommitted")),
     ("claims_have_a_saved_debit", lambda history: history.late_ledger.entries.pop(3)),
     ("released_partials_were_sent", set_field("envelope", None)),

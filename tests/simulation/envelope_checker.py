@@ -21,6 +21,7 @@ class _Session:
     generation: int
     loss_count: int
     fault_counts: FaultCounts
+    start_time: float
     # The debits that were settled at its start, whose partials it must return.
     settled_ids: list = field(default_factory=list)
     # By run id: the charge of each envelope that fills the escrow window.
@@ -152,7 +153,8 @@ class EnvelopeChecker:
         if reply.generation == self._checker.hub.generation:
             loss_count = self._losses.count_losses(owner)
         fault_counts = self._checker.ledgers.get_fault_counts(owner)
-        session = _Session(call.nonce, reply.generation, loss_count, fault_counts)
+        now = self._simulation.now
+        session = _Session(call.nonce, reply.generation, loss_count, fault_counts, now)
         session.settled_ids = self._checker.ledgers.models[owner].list_run_ids("settled")
         self._sessions[owner, reply.number] = session
         if reply.receipt:
@@ -165,7 +167,7 @@ class EnvelopeChecker:
         # The hub refuses a gap, so its reply also acknowledges the earlier reports.
         for number in [number for number in session.receipts if number <= report.number]:
             receipt = decode(session.receipts.pop(number).payload, ledger.ReceiptDocument)
-            self._checker.ledgers.observe_receipt(owner, receipt)
+            self._checker.ledgers.observe_receipt(owner, receipt, session.start_time)
         if report.is_complete and is_current:
             self._checker.ledgers.observe_sync(owner, session.fault_counts)
             self._losses.observe_sync(owner)

@@ -116,8 +116,10 @@ class HubLogChecker:
                 self._session_loss_counts.setdefault((owner, result.number), loss_count)
                 self._copy_states[owner] = result.copy_state
                 self._checker.on_session_opened(owner)
-            case commands.MergeNetworkRecords(is_history_lost=True):
-                if self._copy_states[command.owner] == "rebooted":
+            case commands.MergeNetworkRecords():
+                roster = state.owners.get_network_records().roster
+                self._checker.ledgers.observe_roster(roster, self.generation)
+                if command.is_history_lost and self._copy_states[command.owner] == "rebooted":
                     self._checker.ledgers.observe_proof_of_rollback()
             case commands.CommitArchive():
                 self._path_counts["archive"] += 1

@@ -82,9 +82,11 @@ class LedgerChecker:
     def is_receipted(self, record_hash):
         return record_hash in self._receipted_hashes
 
-    def observe_receipt(self, owner, receipt):
+    def observe_receipt(self, owner, receipt, session_start_time):
         """The hub's reply to receipt has told owner that it has the chain up to that record."""
-        self._durable_hashes[owner].add(receipt.record_hash)
+        # A reply can arrive after the double loss that has taken its receipt.
+        if not self._losses.has_double_loss([owner], session_start_time):
+            self._durable_hashes[owner].add(receipt.record_hash)
         self.mark_receipted(receipt.record_hash)
 
     def mark_receipted(self, record_hash):
@@ -128,9 +130,20 @@ class LedgerChecker:
         return FaultCounts(own_count, self._losses.count_losses(owner) - own_count, *epoch_counts)
 
     def observe_sync(self, owner, fault_counts):
-        has_double_loss = self._losses.has_unsynced_double_loss(owner)
-        arguments = (self.models[owner], fault_counts, has_double_loss, self.is_receipted)
-        self.excuses[owner].observe_sync(*arguments)
+        model, excuses = self.models[owner], self.excuses[owner]
+        excuses.observe_sync(model, fault_counts, self.is_receipted)
+        if self._losses.has_unsynced_double_loss(owner):
+            self._checker.requests.observe_lost_votes(excuses.find_lost_vote_ids(model))
+        if self._checker.hub.synced_owners.issuperset(self.models):
+            for other_excuses in self.excuses.values():
+                other_excuses.observe_network_sync()
+
+    def observe_roster(self, roster, generation):
+        """An origin that is the id of the hub's generation stands for a proven rollback."""
+        origin = generation.to_bytes(8)
+        for owner, excuses in self.excuses.items():
+            if origin in roster.get(owner, ()):
+                excuses.observe_proof(origin, self.get_fault_counts(owner))
 
     def observe_proof_of_rollback(self):
         """A hospital has shown the hub that its last epoch was no mere power loss."""
@@ -465,6 +478,10 @@ class LedgerChecker:
                 is_accepted = (run_id, owner) in self._checker.hub.accepted_commitments
                 is_unclosed = is_accepted and not self._checker.hub.closures.get(run_id)
                 if is_unclosed and results.may_have_lost_debit(run_id, owner):
+                    continue
+                # The restores have taken both copies of a partial that may have been read.
+                is_lost = not self._losses.has_partial_holder(run_id, owner)
+                if is_accepted and is_lost and self._losses.counts[owner] and not commitments:
                     continue
                 if model.debits[run_id].entry.commitment not in commitments:
                     return f"an excluded owner was charged: {owner} in run {run_id}"

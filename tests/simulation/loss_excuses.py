@@ -1,7 +1,7 @@
 """Tells when a hospital may declare a loss, and which requests have really lost a vote.
 
-Each excuse begins with faults that the simulation has injected. Most end at the next sync, but a
-lost vote and a loss that no hospital has declared yet stay.
+Each excuse begins with faults that the simulation has injected, and ends at the next sync. That of
+an undeclared loss ends when every hospital has synced, since any of them can prove the rollback.
 """
 
 from typing import NamedTuple
@@ -9,9 +9,6 @@ from typing import NamedTuple
 from riverbend.protocol import ledger
 from riverbend.protocol.documents import DecisionDocument
 from riverbend.protocol.encoding import decode
-
-# The length of an origin that is a generation's id, and so stands for a proven rollback.
-_GENERATION_BYTES = 8
 
 
 class FaultCounts(NamedTuple):
@@ -27,16 +24,16 @@ class LossExcuses:
     """It follows one hospital's ledger over all of its histories."""
 
     def __init__(self):
-        # The requests with a vote that the ledger lacked at the sync after a double loss.
-        self.lost_vote_ids = set()
         # The (request id, is_approval) of every history.
         self.votes = set()
         # The FaultCounts at the start of the last session that has synced.
         self._synced_counts = FaultCounts()
         # The same as of the last ConfirmLedger, which ends a sync on the hospital's side.
         self._confirmed_counts = FaultCounts()
-        # The hashes of the records that a sync has given up, and of each chain's first record.
-        self._ended_hashes, self._origins = set(), set()
+        # The hashes of the records that a sync has given up.
+        self._ended_hashes = set()
+        # The hash of each chain's first record, and the id of each generation with a valid proof.
+        self._origins = set()
         self._has_ended_record = False
         # Whether a sync has followed faults of both groups without a new LossEntry.
         self._has_undeclared_loss = self._has_new_loss_entry = False
@@ -72,27 +69,35 @@ class LossExcuses:
         if has_own_fault and has_hub_fault and has_loss:
             return
         # Another hospital can return the evidence of an earlier double loss at any time, but once.
-        for origin in set(entry.origins) - known_origins:
-            is_proof = len(origin) == _GENERATION_BYTES and self._has_undeclared_loss
-            if is_proof or origin in self._origins:
-                return
+        if self._origins.intersection(entry.origins) - known_origins:
+            return
         # A backup of a history that has ended is evidence too.
         if not self._has_ended_record:
             assert has_loss, "a power loss has stopped a hospital"
             raise AssertionError("the loss of one copy has stopped a hospital")
 
+    def observe_proof(self, origin, counts):
+        """The hub has added origin to the roster, because a hospital has shown its rollback."""
+        if self._has_undeclared_loss or all(self._list_new_faults(counts)):
+            self._origins.add(origin)
+
+    def observe_network_sync(self):
+        """Every hospital has synced with the hub's generation, so none has a further proof."""
+        self._has_undeclared_loss = False
+
     def observe_confirmation(self):
         self._confirmed_counts = self._synced_counts
 
-    def observe_sync(self, model, counts, has_double_loss, is_receipted):
+    def observe_sync(self, model, counts, is_receipted):
         """counts are those at the start of the session."""
         if all(self._list_new_faults(counts)) and not self._has_new_loss_entry:
             self._has_undeclared_loss = True
         self._synced_counts, self._has_new_loss_entry, self._has_ended_record = counts, False, False
         missing_hashes = self._record_hashes - model.record_hashes
         self._ended_hashes = set(filter(is_receipted, missing_hashes))
-        if has_double_loss:
-            self.lost_vote_ids.update(
-                filter(None, map(self._request_ids_by_hash.get, missing_hashes)),
-                (request_id for request_id, _ in self.votes - model.votes.items()),
-            )
+
+    def find_lost_vote_ids(self, model):
+        """Return the ids of the requests with a vote that some history has, and model lacks."""
+        missing_hashes = self._request_ids_by_hash.keys() - model.record_hashes
+        request_ids = set(map(self._request_ids_by_hash.get, missing_hashes))
+        return request_ids | {request_id for request_id, _ in self.votes - model.votes.items()}

@@ -188,7 +188,8 @@ class NetworkWorkload(StaffWorkload):
         else:
             await self.call_group(data_owner, owner, call())
             requests.observe_block(request_id, owner, start_time)
-        requests.check_decision(request_id, await self.read_request(request_id), dataset, kind)
+        status = await self.read_request(request_id)
+        requests.check_decision(request_id, status, dataset, kind, start_time)
 
     async def _read_any_request(self):
         await self.read_request(self._random.choice(self.request_ids[-2:]))

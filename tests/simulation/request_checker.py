@@ -1,6 +1,7 @@
 """Checks the outcomes of requests against the hospitals' votes and the users' reads."""
 
 import hashlib
+import math
 from typing import NamedTuple
 
 from riverbend.protocol.documents import get_owner
@@ -17,6 +18,7 @@ class RequestRead(NamedTuple):
     # The owners whose ledger the hub had lost, and that had yet to sync.
     stale_owners: set
     hub_loss_count: int
+    start_time: float
 
 
 class RequestChecker:
@@ -41,6 +43,10 @@ class RequestChecker:
         self._earlier_blocks = set()
         # The requests of a hospital that was removed while the hub lacked its votes.
         self._abandoned_ids = set()
+        # By request id: the time of the last sync that found one of its votes lost.
+        self._vote_loss_times = {}
+        # By request id: an outcome that has outlasted a lost vote, and may have no second copy.
+        self._inherited_outcomes = {}
 
     def observe_draft(self, request_id, draft):
         self.drafts[request_id], self._submission_times[request_id] = draft, self._simulation.now
@@ -52,19 +58,30 @@ class RequestChecker:
     def list_owners(self, request_id):
         return list(map(get_owner, self.drafts[request_id].datasets))
 
-    def has_lost_votes(self, request_id):
-        """Once a hospital has synced after a double loss, only a vote that it lacked counts."""
-        start_time, excuses = self._submission_times[request_id], self._checker.ledgers.excuses
-        return any(
-            self._losses.has_unsynced_double_loss(name) or request_id in excuses[name].lost_vote_ids
+    def has_lost_votes(self, request_id, start_time=math.inf):
+        """Tell whether a double loss awaits its sync, or a sync since start_time lacked a vote."""
+        return self._vote_loss_times.get(request_id, -1) >= start_time or any(
+            self._losses.has_unsynced_double_loss(name)
             for name in self.list_owners(request_id)
-            if self._losses.has_double_loss([name], start_time)
+            if self._losses.has_double_loss([name], self._submission_times[request_id])
         )
+
+    def observe_lost_votes(self, request_ids):
+        """At the sync after a double loss, the hub's outcome, or else its next one, is final."""
+        for request_id in request_ids:
+            self._vote_loss_times[request_id] = self._simulation.now
+            self._outcomes.pop(request_id, None)
+            if (state := self.states.get(request_id, "pending")) != "pending":
+                self._outcomes[request_id] = self._inherited_outcomes[request_id] = state
+
+    def _has_inherited_integration(self, request_id):
+        return self._inherited_outcomes.get(request_id) == "integrated"
 
     # The hub's log
 
     def observe_hub_loss(self):
         self.states = {}
+        self.observe_lost_votes(self._inherited_outcomes)
         self._earlier_blocks = {
             (key, name) for name, ids in self.blocked_ids.items() for key in ids
         }
@@ -121,11 +138,14 @@ class RequestChecker:
         assert outcome == first_outcome or self.has_lost_votes(request_id), (
             f"outcome {first_outcome} became {outcome}"
         )
+        if self._inherited_outcomes.get(request_id) != outcome:
+            self._inherited_outcomes.pop(request_id, None)
 
     def check_ledger(self, model):
         """Check the votes in a ledger that its hospital continues."""
         for request_id, is_approval in model.votes.items():
             is_overruled = not is_approval and self._outcomes.get(request_id) == "integrated"
+            is_overruled = is_overruled and not self._has_inherited_integration(request_id)
             assert not is_overruled or self.has_lost_votes(request_id), "integrated against a vote"
 
     def observe_execution(self, request, run, dataset):
@@ -149,6 +169,7 @@ class RequestChecker:
             {owner for owner in owners if request_id in self.blocked_ids[owner]},
             set(filter(self._losses.is_hub_copy_stale, owners)),
             self._losses.counts[HUB_GROUP],
+            self._simulation.now,
         )
 
     def check_missing_request(self, read):
@@ -166,7 +187,7 @@ class RequestChecker:
         if read.hub_loss_count == self._losses.counts[HUB_GROUP]:
             allowed_states = (read.state or "pending", self.states.get(request_id))
             assert status.state in allowed_states, "a status omits a committed outcome"
-        if self.has_lost_votes(request_id):
+        if self.has_lost_votes(request_id, read.start_time):
             return
         if read.outcome and request_id not in self._abandoned_ids:
             assert status.state == read.outcome, f"outcome {read.outcome} became {status.state}"
@@ -179,11 +200,11 @@ class RequestChecker:
                 is_reflected = decision.state in ("rejected", "revoked")
                 assert is_reflected or is_lost, "a status omits an acknowledged rejection"
 
-    def check_decision(self, request_id, status, dataset, kind):
-        """status is from a read that started after the decision was acknowledged."""
+    def check_decision(self, request_id, status, dataset, kind, start_time):
+        """status is from a read after the acknowledgment of a call that began at start_time."""
         state = status.decisions[dataset].state
         is_reflected = state != "pending" or status.state in ("rejected", "withdrawn")
-        is_lost = self.has_lost_votes(request_id)
+        is_lost = self.has_lost_votes(request_id, start_time)
         assert is_reflected or is_lost, "a status omits an acknowledged decision"
         if (kind, state) == ("reject", "revoked"):
             self._simulation.path_counts["rejection after integration"] += 1

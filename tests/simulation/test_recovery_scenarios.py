@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from riverbend.hub.state.machine import HubState
+from riverbend.hub.state.recovery.generations import Generations
 from riverbend.hub.state.votes import VoteTable
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.state import recovery
@@ -116,12 +117,15 @@ def check_losses_with_a_sync_between(scenario):
     assert not scenario.get_budget().needs_confirmation
 
 
-def check_outcome_after_a_double_loss(scenario):
-    """The double loss takes no vote. Only the hub's later restore loses the outcome."""
+def check_outcome_after_a_double_loss(scenario, lost_kind=None):
+    """The double loss takes a vote of lost_kind, or none. A later outcome outlasts a restore."""
     deployment, workload = scenario.deployment, scenario.workload
     request_id = scenario.run_task(workload.submit_request((DATASET,), 1000))
-    for group in ("hub", OWNER):
-        deployment.restore_backup(group, deployment.create_backup(group))
+    backups = {group: deployment.create_backup(group) for group in ("hub", OWNER)}
+    if lost_kind:
+        scenario.run_task(workload.decide_request(request_id, DATASET, lost_kind))
+    for group, backup in backups.items():
+        deployment.restore_backup(group, backup)
     scenario.simulation.run_for(15)
     scenario.run_task(workload.add_data_owner(OWNER))
     backup = deployment.create_backup("hub")
@@ -130,6 +134,24 @@ def check_outcome_after_a_double_loss(scenario):
     scenario.simulation.run_for(15)
     scenario.run_task(workload.read_request(request_id))
     assert scenario.checker.requests.states[request_id] == "rejected"
+
+
+def check_outcome_after_a_lost_vote(scenario):
+    check_outcome_after_a_double_loss(scenario, lost_kind="approve")
+
+
+def check_proof_after_a_network_sync(scenario):
+    """Every hospital syncs after a silent double loss. One then proves another rollback."""
+    deployment = scenario.deployment
+    for group in ("hub", OWNER):
+        deployment.restore_backup(group, deployment.create_backup(group), is_marked=False)
+    scenario.simulation.run_for(15)
+    assert deployment.get_leader_state("hub").owners.records[OWNER].assumes_no_loss
+    backup = deployment.create_backup("hub")
+    scenario.run_task(scenario.workload.set_policy(deployment.owners[1], {"escrow_allowance": 1}))
+    deployment.restore_backup("hub", backup, is_marked=False)
+    scenario.simulation.run_for(15)
+    assert not scenario.get_budget().needs_confirmation
 
 
 def check_approval_during_a_withdrawal(scenario):
@@ -152,6 +174,13 @@ def _replace_every_approval(veto_request, governance, entry, _is_reopened):
 
 def _distrust_every_restore(is_double_loss, copies):
     return copies.own_state == "lost" or is_double_loss(copies)
+
+
+def _keep_assumptions(end_generation, generations, is_history_lost):
+    records = [item for item in generations._owners.records.values() if item.assumes_no_loss]
+    end_generation(generations, is_history_lost)
+    for record in records:
+        record.assumes_no_loss = True
 
 
 def _list_every_run(start_session, state, *arguments):
@@ -196,6 +225,16 @@ BUGS = {
         check_outcome_after_a_double_loss,
         "outcome rejected became pending",
         replace_result(VoteTable, "recount_votes"),
+    ),
+    "counting no vote again after a lost vote has been synced": (
+        check_outcome_after_a_lost_vote,
+        "outcome rejected became pending",
+        replace_result(VoteTable, "recount_votes"),
+    ),
+    "applying a proof to a rollback that every hospital has synced": (
+        check_proof_after_a_network_sync,
+        "has stopped a hospital",
+        Injection(Generations, "end_generation", _keep_assumptions),
     ),
     "replacing an approval that the hub has not reopened": (
         check_approval_during_a_withdrawal,

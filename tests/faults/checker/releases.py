@@ -115,6 +115,8 @@ def check_owner_answers(index):
     logs = {get_owner(dataset): log for dataset, log in index.ledgers.items()}
     for (owner, run_id), answers in index.answers.items():
         envelopes = [item for item in answers if item.commitment]
+        if any(item.envelope_digest == history.UNKNOWN_UPLOAD for item in answers):
+            yield Violation("keys_follow_their_upload", run_id, answers)
         # A restored hospital seals the same value again.
         period_count = len({index.count_restores(owner, item.sent_at) for item in envelopes})
         if (
