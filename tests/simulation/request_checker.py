@@ -45,7 +45,7 @@ class RequestChecker:
         self._abandoned_ids = set()
         # By request id: the time of the last sync that found one of its votes lost.
         self._vote_loss_times = {}
-        # By request id: an outcome that has outlasted a lost vote, and may have no second copy.
+        # By request id: an outcome from before a lost vote. No ledger has to imply it.
         self._inherited_outcomes = {}
 
     def observe_draft(self, request_id, draft):
@@ -70,7 +70,9 @@ class RequestChecker:
         """At the sync after a double loss, the hub's outcome, or else its next one, is final."""
         for request_id in request_ids:
             self._vote_loss_times[request_id] = self._simulation.now
-            self._outcomes.pop(request_id, None)
+            # Another hospital or a client can still return the earlier outcome.
+            if outcome := self._outcomes.pop(request_id, None):
+                self._inherited_outcomes[request_id] = outcome
             if (state := self.states.get(request_id, "pending")) != "pending":
                 self._outcomes[request_id] = self._inherited_outcomes[request_id] = state
 
@@ -81,7 +83,7 @@ class RequestChecker:
 
     def observe_hub_loss(self):
         self.states = {}
-        self.observe_lost_votes(self._inherited_outcomes)
+        self.observe_lost_votes(list(self._inherited_outcomes))
         self._earlier_blocks = {
             (key, name) for name, ids in self.blocked_ids.items() for key in ids
         }
@@ -92,6 +94,7 @@ class RequestChecker:
         tentative_outcomes = dict(state.votes.tentative_outcomes)
         for request_id, outcome in tentative_outcomes.items() - self._tentative_outcomes.items():
             self._check_votes(request_id, outcome)
+            self._inherited_outcomes.pop(request_id, None)
         self._tentative_outcomes, previous_states = tentative_outcomes, self.states
         self.states = dict(state.store.execute("SELECT id, state FROM requests"))
         for request_id, new_state in self.states.items() - previous_states.items():
