@@ -10,8 +10,8 @@ from tests.simulation.scheduler import Simulation
 class Scenario:
     """A converged group whose leader is replicas[0]."""
 
-    def __init__(self, member_count, snapshot_interval=1000, is_subscribed=True):
-        self.simulation = Simulation(seed=0)
+    def __init__(self, member_count, snapshot_interval=1000, is_subscribed=True, seed=0):
+        self.simulation = Simulation(seed)
         self.network = self.simulation.network
         self.group = SimulatedGroup(
             self.simulation, "node", member_count, lambda _: KeyValueStore(), snapshot_interval

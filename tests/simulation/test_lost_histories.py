@@ -117,8 +117,9 @@ def test_the_same_faults_lose_the_write_without_any_addition():
     assert not has_key(scenario.group.find_leader(), key)
 
 
-def test_empty_founders_found_no_group_while_later_voters_run():
-    scenario = Scenario(3)
+@pytest.mark.parametrize("seed", range(30))
+def test_empty_founders_found_no_group_while_later_voters_run(seed):
+    scenario = Scenario(3, seed=seed)
     added = [add_voter(scenario), add_voter(scenario)]
     scenario.split_network(scenario.replicas, added)
     restore_disks(dict.fromkeys(scenario.replicas), is_rebooted=True)

@@ -265,8 +265,8 @@ class RaftCore(RaftState):
         probe.record_contact()
 
     def handle_peer_connected(self) -> None:
-        """Campaign soon if no leader is known or expected, since a quorum may now exist."""
-        if not self.leader and not self._is_campaign_extended:
+        """Campaign soon unless a leader is in contact or expected, since a quorum may now exist."""
+        if not self._is_campaign_extended:
             self._expedite_campaign()
 
     def handle_peer_disconnected(self, name: str) -> None:
