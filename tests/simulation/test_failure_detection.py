@@ -87,6 +87,9 @@ def test_a_leader_that_runs_is_never_probed(is_loaded):
     sent_messages = []
     scenario.network.should_hold = lambda _, __, message: sent_messages.append(message)
     scenario.run_for(5)
+    # The appends of a load can replace every keepalive.
+    scenario.workload.is_running = False
+    scenario.run_for(1)
     assert any(isinstance(message, messages.Keepalive) for message in sent_messages)
     assert None not in sent_messages
 

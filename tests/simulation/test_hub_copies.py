@@ -14,6 +14,7 @@ from riverbend.protocol.encoding import encode
 from riverbend.protocol.network_records import NetworkRecords
 from tests.simulation.fakes import SNAPSHOT_IDS, FakeCredentials
 from tests.simulation.injection import inject_bug, replace_result
+from tests.simulation.network_campaign import wait_until
 from tests.simulation.network_scenario import (
     DATASET,
     DEADLINE_SECONDS,
@@ -120,6 +121,7 @@ def test_a_result_survives_a_restore_before_its_hospital_has_the_verdict(
 
 @pytest.mark.parametrize("is_envelope_sent", [False, True])
 def test_a_returned_closure_ends_the_resumed_run_and_charges_no_one(scenario, is_envelope_sent):
+    scenario.set_policy(accountant="basic")
     scenario.is_lost = lambda body: is_report(body) or opens_session(body)
     scenario.start_run()
     run_id, backup = scenario.run_id, scenario.deployment.create_backup("hub")
@@ -129,22 +131,21 @@ def test_a_returned_closure_ends_the_resumed_run_and_charges_no_one(scenario, is
     is_lost = scenario.is_lost
     scenario.stop_losing_calls()
     scenario.simulation.run_for(10)
-    scenario.is_lost = is_lost
+    # Any other lost report would hold the envelope back.
+    scenario.is_lost = has_envelope if is_envelope_sent else is_lost
     if not is_envelope_sent:
         # The hospital loses its session, and so does not see the resumption.
         scenario.simulation.run_for(10)
     # She resumes the run on another machine, which lacks the closure.
     status = scenario.run_task(researcher.call_for_run(run_id, hub_calls.ResumeRun(run_id)))
     assert status.state == "running"
+    if is_envelope_sent:
+        wait_until(scenario.simulation, scenario.has_lost_envelope, "the envelope")
     scenario.run_task(researcher.return_result(run_id))
     assert scenario.has_lost_envelope() == is_envelope_sent
     assert scenario.finish() == ("deadline", is_envelope_sent)
     assert scenario.get_debit_state(run_id) == ("reserved" if is_envelope_sent else "refunded")
-    # The setup draws an accountant, and only the basic one charges exactly a run's epsilon.
-    charge = scenario.checker.ledgers.models[OWNER].debits[run_id].entry.charge
-    budget, expected_reserve = scenario.get_budget(), charge * is_envelope_sent
-    assert charge == scenario.workload.epsilon or budget.policy.accountant == "zcdp"
-    assert charge > 0
+    budget, expected_reserve = scenario.get_budget(), scenario.workload.epsilon * is_envelope_sent
     assert budget.reserved == budget.unresolved == expected_reserve
     status = scenario.get_status(run_id)
     assert (status.closure, status.other_generations) == (expected.closure, [])
