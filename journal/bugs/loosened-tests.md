@@ -33,3 +33,22 @@ These stay as they are:
 
 Strict release is gone, so the tests of its bugs have counterparts for reserved debits. `tests/simulation/test_reserved_debits.py` restores a hospital after a
 removal has refunded or reserved a debit, and pauses one just after its envelope. `tests/owner/test_charges.py` lowers a budget under a reserve after the move to zCDP.
+
+## An independent check
+
+A model that wrote none of these changes compared each with what it replaced, by reading unless a row says otherwise.
+
+| Change | Verdict |
+|---|---|
+| The fifteen tests of the audit | Eleven have their earlier limit, workload or a narrower excuse. The other four are below. |
+| The declined run that needs its client's copy | Not restored. The product cannot meet the earlier test, which remains as an expected failure. |
+| Seed limits of rare paths | Partly restored. The listed paths keep a higher limit, since the earlier one fails by chance. |
+| The least of 2 scan times | Replaced by the median of 20 first scans, which sees the cost that the least of 20 hid. |
+| `DiscardRecords` in the fuzzer | Its bytes are still not mutated. Only signed receipts and the hospital's own code build them. The other two commands are mutated. |
+| The limit of 3 s for a closure | Stricter than the sleep of 3 s: every replica of each contributor must have the closure by then, and the restore follows at once. |
+| 300 s for the rounds in `test_fits.py` | As strict, since `test_fit_deadline.py` fits the slowest model within the default deadline, and runs alone. |
+| Submission times in `test_debit_queue.py` | The assertions are the same. The tests no longer cover holds of one researcher that arrive in reverse order less than 1 s apart, which the serial delay reorders by design. No document promises that order. |
+| `test_majority_resumption.py` | Stricter. The removed lines tested a resumption without every voter, and accepted the loss of a commit. The new ones forbid both. |
+| `test_early_debits.py` | As strict. A restore with an import now declines by design. The two deliberate bugs also disable that guard, and disabling it alone causes no second value, as a run showed. |
+| [Unreachable receipts, the threshold secret and replaced founders](scenarios-depend-on-drawn-policy.md) | As strict. Each establishes a precondition, and keeps its assertions. |
+| A returned closure | Weaker: under zCDP it accepted any positive reserve. It now sets the basic accountant, and requires the run's epsilon again. |
