@@ -36,6 +36,13 @@ A full run at 554fc039, at load averages of 100 to 200 on 32 cores, had five fai
 | `test_fit_equals_the_pooled_fit_and_costs_one_epsilon[cox]` | A hospital missed a round's deadline of 30 s, as in earlier runs at such loads | The first round waits for the statistic's compilation, which takes 2.7 s of CPU time, against 0.3 s for a logistic model. At a load average of 65 that round took 11.4 s, and each other one 0.5 to 0.7 s. The test checks estimates and charges, so it now gives its rounds 300 s. |
 | The deliberate bug "keeping an unreferenced chunk" | None of its 1,000 seeds exposed it at that commit | Each change of the product draws the histories again. It now has a scripted scenario, as have the bugs below. |
 
+A later run at a load average of 150 had two more.
+
+| Test | Cause | Outcome |
+|---|---|---|
+| `test_large_commands_keep_the_leader` | The logs show a leader that its followers did not hear, not even by probes, while it took 200 MiB of commands. | It runs alone, with its workload and assertions unchanged. |
+| `test_a_lost_disk_and_a_lagging_replica_form_no_majority` | By its history's times, one status probe outlasted its timeout of 1 s, which is meant for polling. | It and two other tests that need a status wait for the first one, and assert the same of it. |
+
 ## Deliberate bugs that few seeds exposed
 
 Each bug of the network's campaigns was run until two seeds had exposed it, unless one of the first few did, or for 70 seeds and more. These have a scripted scenario now.

@@ -128,6 +128,10 @@ class FaultInjector:
             )
         return None
 
+    async def wait_for_status(self, name):
+        """Return a running node's first status. The recorder's own backlog can outlast a probe."""
+        return await wait_until(lambda: self.get_status(name), f"status of {name}")
+
     async def find_leader(self, group, excluded_name=None):
         """Wait until a node of group reports that it leads. The latest term wins."""
 

@@ -32,7 +32,7 @@ async def test_a_lost_disk_and_a_lagging_replica_form_no_majority(tmp_path, grou
                 for name in (forgetful, lagging):
                     await asyncio.to_thread(scenario.cluster.wait_until_reachable, name)
                 await scenario.assert_is_unavailable(request_id, [forgetful, lagging])
-                assert holder in (await faults.get_status(lagging)).replica.detail
+                assert holder in (await faults.wait_for_status(lagging)).replica.detail
                 await faults.repair_all()
                 await scenario.complete_runs(request_id)
     scenario.assert_runs_are_complete()

@@ -69,7 +69,7 @@ async def test_an_envelope_that_left_is_reserved_and_causes_a_warning(tmp_path):
         epsilon, faults = scenario.workload.epsilon, scenario.faults
         await scenario.recorder.set_budget(DATASET, 20 * epsilon)
         request_id = await scenario.workload.integrate_request()
-        assert (await faults.get_status(await faults.find_leader(HOSPITAL))).warnings == []
+        assert (await faults.wait_for_status(await faults.find_leader(HOSPITAL))).warnings == []
 
         async def lose_envelope():
             """Cut the hospital off while the hub syncs the receipt that precedes an envelope."""
@@ -85,7 +85,7 @@ async def test_an_envelope_that_left_is_reserved_and_causes_a_warning(tmp_path):
             return (await read_settled_budget(scenario)).escrow_used
 
         assert await wait_until(lose_envelope, "refused envelope") == epsilon
-        (warning,) = (await faults.get_status(await faults.find_leader(HOSPITAL))).warnings
+        (warning,) = (await faults.wait_for_status(await faults.find_leader(HOSPITAL))).warnings
         assert f"{DATASET} has reserved 0.5 of its budget of 10" in warning
 
 

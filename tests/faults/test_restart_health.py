@@ -17,7 +17,7 @@ async def test_a_restarted_replica_is_healthy_only_after_applying_its_log(tmp_pa
             leader, follower, _ = await faults.list_leader_first(group)
             await faults.kill(follower)
             await scenario.complete_runs(request_id, 20)
-            commit_index = (await faults.get_status(leader)).replica.commit_index
+            commit_index = (await faults.wait_for_status(leader)).replica.commit_index
             faults.start(follower)
             async with asyncio.timeout(RECOVERY_TIMEOUT_SECONDS):
                 while not (status := await faults.get_status(follower)) or status.problems:
