@@ -28,6 +28,9 @@ An open text column with few values takes 2 bytes per row, and a count over 4 mi
 Synthetic `omop` rows took 47 bytes instead of 30 without the trees, and the same CPU time. Nominal sizes, p and margins are unchanged. A statistic that reads a nullable column with few NULLs can take
 longer: one of the 121 went from 3.5 to 6.6 ms.
 
+A small Burst of 120 runs of `benchmarks/evaluation`, on two hospitals with 12 million rows in all, alternated twice between the forms. Its p99 was 4.1 and 4.8 s before, and 4.4 and 4.0 s after. The workers took 2.9 and 3.3 CPU s before, and 3.0 and 2.8 after.
+That does not measure the further divided hospitals of the full size.
+
 **Tests.** `tests/privacy/test_storage_thresholds.py`, and `test_one_patient_does_not_change_how_a_segment_stores_a_column` in `tests/privacy/test_uncovered_channels.py`. Thirteen of their cases fail without the fix, and the two with 255 texts without the filled dictionary.
 
 ## What remains (open)
