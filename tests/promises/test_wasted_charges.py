@@ -170,6 +170,27 @@ def test_keyed_margin_that_a_cap_has_ended_stays_ended(
     assert second.accuracy == first.accuracy or not has_stored_report
 
 
+def test_keyed_margin_whose_refinement_was_refused_stays_ended(cluster, rika, owner, monkeypatch):
+    request, submit_run = approve_request(cluster, rika), AsyncClient._send_checked_run
+    target = 2 * rika.quote_margin(request.id, 1).best_margins["n"]
+    target /= rika.execute_run(approve_request(cluster, rika).id).rows[0]["n"]
+
+    async def lower_cap(client, run, *arguments):
+        if run.idempotency_key != "table-2":
+            await asyncio.to_thread(set_request_cap, owner, other_client, "0.07")
+        return await submit_run(client, run, *arguments)
+
+    options = {"relative_margin": target, "idempotency_key": "table-2"}
+    with cluster.connect("rika") as other_client, monkeypatch.context() as patch:
+        patch.setattr(AsyncClient, "_send_checked_run", lower_cap)
+        first = rika.execute_run(request.id, **options)
+    assert "request_cap" in first.accuracy.cause
+    charge = get_charge(owner, request)
+    set_request_cap(owner, rika, "5")
+    second = rika.execute_run(request.id, **options)
+    assert (second.run.id, get_charge(owner, request)) == (first.run.id, charge)
+
+
 def test_stored_values_meet_a_relative_margin_past_a_cap(cluster, rika, owner):
     request = approve_request(cluster, rika, shared=True, sql=f"{COUNT_SQL} WHERE age > 3")
     set_request_cap(owner, rika, "1")

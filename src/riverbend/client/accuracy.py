@@ -171,6 +171,7 @@ class AccuracyClient(ResearcherClient):
             return [limit.by_owner.get(owner, limit.epsilon) for owner in result.epsilons]
 
         result, margins, failure = await execute_next_step(), {}, ""
+        is_refused = False
         while result.contributors and not failure:
             epsilons = list(map(parse_epsilon, result.epsilons.values()))
             margins = await asyncio.to_thread(_measure_result, result, epsilons)
@@ -187,7 +188,7 @@ class AccuracyClient(ResearcherClient):
                 refined = await execute_next_step()
             except (ConflictError, InvalidRequestError, OverloadedError) as error:
                 if isinstance(error, OverloadedError) or not (step := await find_next_step()):
-                    failure = str(error)
+                    failure, is_refused = str(error), not isinstance(error, OverloadedError)
                     break
                 if parse_epsilon(step.epsilon) == plan.epsilon:
                     # The step was admitted, and may have been charged.
@@ -198,7 +199,7 @@ class AccuracyClient(ResearcherClient):
                 failure = f"run {refined.run.id} excluded {format_exclusions(lost)}"
             else:
                 result = refined
-        if plan.stop_reason == "unaffordable" and not (failure or has_ended):
+        if (is_refused or (plan.stop_reason == "unaffordable" and not failure)) and not has_ended:
             last = steps[-1].run
             with (
                 advise_repetition(f"idempotency_key={key!r}"),
