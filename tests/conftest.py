@@ -11,8 +11,13 @@ LONGEST_TESTS = (
     "tests/deploy/test_upgrade_from_",
     "tests/engine/test_engine_sanitizer.py",
     "tests/fuzz/",
+    "tests/inference/test_estimator_coverage.py",
+    "tests/inference/test_regression.py",
     "tests/privacy/test_answer_time_without_row_limit.py",
     "tests/privacy/test_large_patients.py",
+    "tests/privacy/test_table_memory.py",
+    "tests/promises/test_wasted_charges.py",
+    "tests/query/test_sql_",
     "tests/simulation/",
 )
 
