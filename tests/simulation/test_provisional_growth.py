@@ -6,7 +6,7 @@ from riverbend.consensus import messages
 from riverbend.consensus.leadership import Leadership
 from riverbend.system.errors import ConflictError
 from tests.consensus.key_value import KeyValueStore
-from tests.simulation.bug_search import count_paths
+from tests.simulation.bug_search import SEARCH_SEEDS, count_paths
 from tests.simulation.consensus_campaign import Workload, report_seed
 from tests.simulation.faults import FaultInjector, randomize_network
 from tests.simulation.group import SimulatedGroup
@@ -181,5 +181,5 @@ def test_grown_groups_survive_two_images_of_any_age():
 def test_seeds_catch_a_growth_that_a_voter_has_missed(caller, name, result):
     bug = limit_to_caller(Leadership, caller, replace_result(Leadership, name, result))
     with inject_bug(bug), pytest.raises(AssertionError, match="lacks committed"):
-        for seed in SEEDS:
+        for seed in SEARCH_SEEDS:
             run_seed(seed)
