@@ -116,6 +116,15 @@ def test_envelopes_of_medium_size_form_no_long_report_with_any_seed(seed):
         test_many_envelopes_of_medium_size_do_not_form_one_long_report(scenario)
 
 
+def test_slices_do_not_grow_while_every_pull_waits_behind_one(scenario):
+    scenario.set_policy(escrow_allowance=10**10, budget=1000 * scenario.workload.epsilon)
+    start_large_runs(scenario, 1, transfer_seconds=30, deadline_seconds=50)
+    for _ in range(50):
+        scenario.submit_run()
+        scenario.simulation.run_for(0.3)
+    assert scenario.link.max_transfer_seconds < 1
+
+
 def test_a_revocation_ends_the_uploads_of_its_runs(scenario):
     run_ids = start_large_runs(scenario, 4, transfer_seconds=8, deadline_seconds=50)
     workload = scenario.workload
