@@ -198,3 +198,17 @@ def test_an_integration_is_refused_at_once_if_no_hospital_can_return_an_approval
         network.a.call(call)
     network.b.decide("approve")
     assert len(network.a.call(call).endorsements) == 2
+
+
+def test_a_partial_returns_without_its_request_once_the_hub_has_that(network):
+    network.a.claim(run := network.start_run(names="a"))
+    expected = network.read_run(run)
+    call = hub_calls.ReturnResult(None, RunRecord(run, expected.closure, expected.partials))
+    network.a.requests, network.a.records, network.b.requests = {}, {}, {}
+    network.restore("before the request")
+    network.sync("abc")
+    with pytest.raises(NotFoundError):
+        network.call(call)
+    network.call(hub_calls.ReturnResult(network.request, RunRecord(run, expected.closure)))
+    network.call(call)
+    assert network.read_run(run).partials == expected.partials

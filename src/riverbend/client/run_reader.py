@@ -50,6 +50,8 @@ from riverbend.system.futures import call_in_daemon_thread
 _MIN_RESULT_PING_DELAY_SECONDS = 0.2
 # A stored run needs no hub, so its read waits only this long for each call that repairs the hub.
 _RETURN_TIMEOUT_SECONDS = 1.0
+# A larger partial may not fit in one message with its request.
+_LARGE_PARTIAL_BYTES = 2 * 2**20
 # A result with more values in each partial is combined in a thread.
 _MAX_INLINE_VALUE_COUNT = 2000
 
@@ -421,8 +423,12 @@ class RunReader(BaseClient):
             for owner, partial in index_partials(record).items()
             if status is None or owner in status.missing_owners
         ]
-        for partials in parts or ([] if status else [[]]):
-            call = hub_calls.ReturnResult(request, replace(record, partials=partials))
+        if not status and (not parts or len(parts[0][0]) > _LARGE_PARTIAL_BYTES):
+            parts.insert(0, [])
+        for partials in parts:
+            is_large = sum(map(len, partials)) > _LARGE_PARTIAL_BYTES
+            part = replace(record, partials=partials)
+            call = hub_calls.ReturnResult(None if is_large else request, part)
             await self._hub.call(call, timeout_seconds)
 
     async def _load_stored_request(self, record: RunRecord) -> Signed:

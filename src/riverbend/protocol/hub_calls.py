@@ -311,7 +311,8 @@ class ResumeRun(Call[RunStatus], frozen=True):
 class ReturnResult(Call[None], frozen=True):
     """Give the hub what it lacks of the caller's own final run, and of its signed request."""
 
-    request: Signed
+    # None beside a large partial, which needs the whole message. The hub must then have it.
+    request: Signed | None
     record: RunRecord
 
 

@@ -217,10 +217,16 @@ class ReturnApi:
         run = returned.run
         if run.researcher != caller.name:
             raise PermissionDeniedError(f"run {run.id} belongs to another researcher")
-        if not run.closure or compute_request_id(call.request.payload) != returned.request_id:
+        signed = call.request
+        if not run.closure or (
+            signed and compute_request_id(signed.payload) != returned.request_id
+        ):
             raise InvalidRequestError(f"the result of run {run.id} lacks its closure or request")
-        request = hub_calls.ReturnedRequest(call.request, run.admitted_at)
-        addition = verify_request(self._credentials.verifier, request)
         await self._link.check_caller(caller)
-        await self._link.call(messages.CommitRequests([addition]))
+        if signed:
+            request = hub_calls.ReturnedRequest(signed, run.admitted_at)
+            addition = verify_request(self._credentials.verifier, request)
+            await self._link.call(messages.CommitRequests([addition]))
+        else:
+            await self._requests.load_request(caller, returned.request_id)
         await self._reports.commit_input(commands.LoggedReturn("", [returned]))
