@@ -349,3 +349,32 @@ def test_repetition_retries_a_round_that_every_hospital_missed(cluster, rika):
     assert fit.id == stopped.id and fit.is_converged
     assert get_charge(cluster, request) == request.epsilon
     assert not stopped.is_finished and "continue it" in stopped.failure
+
+
+def test_repetition_of_a_fit_may_reorder_a_list(cluster, rika):
+    fields = {
+        "sql": PATIENT_SQL.replace("GROUP BY", "WHERE sex IN $sexes GROUP BY"),
+        "parameters": {"sexes": {"type": "text[]", "values": ["F", "M"], "max_items": 2}},
+    }
+    request = approve_request(cluster, **LOGISTIC | fields)
+    interrupt_fit(rika, request, 2, parameters={"sexes": ["M", "F"]})
+    assert rika.fit_model(request.id, {"sexes": ["F", "M"]}).is_converged
+    assert get_charge(cluster, request) == request.epsilon
+    assert not rika.run_coroutine(rika.asynchronous.has_open_fit(request.id))
+
+
+def test_replaced_catalog_run_is_published_again_at_no_charge(cli, cluster, rika):
+    fields = {
+        "sql": "SELECT sex, COUNT(*) AS n FROM visits WHERE age >= $age GROUP BY sex",
+        "parameters": {"age": {"type": "int", "min": 0, "max": 100}},
+    }
+    request = approve_request(cluster, **CATALOG | fields)
+    first, _ = (rika.execute_run(request.id, {"age": age}) for age in (10, 80))
+    with cluster.connect("rika") as client:
+        notices = client.wait_for_result(first.run.id).list_catalog_notices()
+    profile = "--profile", cluster.get_profile_path("rika")
+    cli.run("run", "submit", request.id, "--param=age=10", "--reuse", *profile)
+    rows = rika.query_catalog(request.id, "SELECT sex, n FROM cells ORDER BY sex").rows
+    assert rows == sorted(first.rows, key=lambda row: row["sex"])
+    assert get_charge(cluster, request) == 2 * request.epsilon
+    assert "has replaced this one" in notices[0]

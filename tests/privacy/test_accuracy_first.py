@@ -11,6 +11,7 @@ import pytest
 from riverbend import ConflictError, InvalidRequestError, UnaffordableMarginError
 from riverbend.audit.export import export_ledger, export_result
 from riverbend.audit.verify import verify_export
+from riverbend.client import accuracy
 from riverbend.console.server import serve_console
 from tests.cli.conftest import cli  # noqa: F401
 from tests.console.studies import approve_study, submit_study, wait_for_settlement
@@ -185,6 +186,16 @@ def test_a_probe_never_takes_the_last_run_or_a_second_cost(cluster, rika):
         with pytest.raises(InvalidRequestError, match=message):
             rika.execute_run(request_id, EVERYONE, **options)
     assert rika.get_request(request_id).run_count == 0
+
+
+@pytest.mark.parametrize("margin", [0.8, 1.5])
+@pytest.mark.parametrize(("max_runs", "expected_epsilon"), [(2, 10), (3, 2.5)])
+def test_the_last_run_is_no_probe(cluster, rika, monkeypatch, margin, max_runs, expected_epsilon):
+    margins = iter([margin, 0.01])
+    monkeypatch.setattr(accuracy, "_measure_result", lambda *_: {"n": next(margins)})
+    request_id = integrate_study(cluster, max_runs=max_runs)
+    result = rika.execute_run(request_id, EVERYONE, relative_margin=0.1)
+    assert result.run.epsilon == expected_epsilon
 
 
 def test_commands(cluster, cli):  # noqa: F811

@@ -181,7 +181,8 @@ class AccuracyClient(ResearcherClient):
             plan.lower_limit(epsilons, list_limits(limit))
             if has_ended and not earlier_epsilons:
                 plan.lower_limit(epsilons, [0] * len(epsilons))
-            plan.record_result(epsilons, margins)
+            run_count = request.run_count + len(steps[len(earlier_runs) :])
+            plan.record_result(epsilons, margins, request.max_runs - run_count == 1)
             if plan.stop_reason and not earlier_epsilons:
                 break
             try:

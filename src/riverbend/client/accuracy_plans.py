@@ -182,8 +182,13 @@ class RefinementPlan:
         """Return the largest epsilon of a hospital with a stored draw that can pay for limit."""
         return math.isqrt(stored**2 + limit**2) if self._is_refinable else max(stored, limit)
 
-    def record_result(self, epsilons: Sequence[int], margins: Mapping[str, float]) -> None:
-        """Plan the next run, given each partial's epsilon and each column's relative margin."""
+    def record_result(
+        self, epsilons: Sequence[int], margins: Mapping[str, float], has_one_run: bool = False
+    ) -> None:
+        """Plan the next run, given each partial's epsilon and each column's relative margin.
+
+        has_one_run tells that max_runs allows no run after the next.
+        """
         least_epsilon, previous_margins = min(epsilons), self._previous_margins
         self._previous_margins, self.stop_reason = margins, None
         name = max(self._targets, key=lambda name: margins.get(name, 0) / self._targets[name])
@@ -221,7 +226,9 @@ class RefinementPlan:
             self.stop_reason = "unaffordable"
         elif _STALLED_SHARE * previous_margin <= margin < _MAX_INFORMATIVE_MARGIN / 2:
             self.stop_reason = "no_progress"
-        elif margin > _MAX_INFORMATIVE_MARGIN:
+        elif has_one_run and margin >= 1:
+            self.epsilon = self._max_epsilon
+        elif margin > _MAX_INFORMATIVE_MARGIN and not has_one_run:
             epsilon = find_epsilon(_MAX_INFORMATIVE_MARGIN * _SAFETY_FACTOR)
             epsilon = min(epsilon, math.ceil(self._max_epsilon * _SECOND_PROBE_FRACTION))
             self.epsilon = min(max(epsilon, doubled_epsilon), self._max_epsilon)
@@ -231,7 +238,7 @@ class RefinementPlan:
             if not self._is_refinable:
                 # A miss would waste all that this run costs.
                 epsilon = max(epsilon, find_epsilon(high_margin))
-            if is_last_step(epsilon):
+            if has_one_run or is_last_step(epsilon):
                 # A miss would be final.
                 epsilon = max(epsilon, find_epsilon(high_margin * _SAFETY_FACTOR))
             self.epsilon = min(epsilon, self._max_epsilon)

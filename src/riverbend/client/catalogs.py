@@ -6,7 +6,7 @@ import datetime
 import functools
 import logging
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -14,7 +14,7 @@ import msgspec
 from riverbend.aggregator.verification import verify_draws, verify_partial
 from riverbend.client import models
 from riverbend.client.margin_steps import find_previous_step_id
-from riverbend.client.researcher import ResearcherClient
+from riverbend.client.researcher import Epsilon, ResearcherClient
 from riverbend.client.result import Result
 from riverbend.client.run_reader import read_run
 from riverbend.model.request_file import parse_dataset_names
@@ -25,7 +25,7 @@ from riverbend.protocol.closures import DELIVERED, decode_closure
 from riverbend.protocol.documents import RunDocument, extract_signed_part, get_owner
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.envelope import open_envelope
-from riverbend.protocol.hub_calls import RunStatus
+from riverbend.protocol.hub_calls import GetRunStatus, RunStatus
 from riverbend.protocol.values import Draw, merge_draws
 from riverbend.system.caches import LruCache
 from riverbend.system.errors import (
@@ -111,9 +111,30 @@ class CatalogClient(ResearcherClient):
             if not result._is_discarded_step:
                 await self._hub.call(call, _PUBLICATION_TIMEOUT_SECONDS)
                 result.is_published = True
+                result._is_replaced = await self._is_replaced(run)
         except RiverbendError as error:
             _logger.warning("the publication of run %s is not confirmed: %s", run_id, error)
         return result
+
+    async def _is_replaced(self, run: RunDocument) -> bool:
+        """Tell whether the catalog's readers get the cells of a later run."""
+        rows = await self.call_hub(catalogs.ListCatalogs(run.request_id, allows_omissions=True))
+        numbers = [decode(row.catalog.payload, CatalogDocument).number or 0 for row in rows]
+        return max(numbers, default=0) > (run.catalog_number or 0)
+
+    async def _find_equal_run(
+        self,
+        request_id: str,
+        parameters: Mapping[str, object] | None,
+        datasets: Sequence[str] | None,
+        epsilon: Epsilon | None,
+    ) -> models.Run | None:
+        """A replaced run of a catalog does not count, since reading it publishes nothing."""
+        run = await super()._find_equal_run(request_id, parameters, datasets, epsilon)
+        if not (run and (await self.get_request_document(request_id)).draft.catalog):
+            return run
+        status = await self.call_hub(GetRunStatus(run.id, omits_partials=True))
+        return None if await self._is_replaced(decode(status.run.payload, RunDocument)) else run
 
     async def _is_discarded_step(self, run: RunDocument, result: Result) -> bool:
         """A relative margin returns the previous step if run lacks one of its contributors."""

@@ -31,6 +31,7 @@ from riverbend.protocol.documents import (
     RunDocument,
     compute_run_id,
     get_owner,
+    normalize_parameters,
 )
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.fits import format_round_key, get_round_number, is_counted_run
@@ -53,12 +54,14 @@ class _Question(NamedTuple):
 
     def compute_id(self) -> str:
         """Return the request's id, and a digest that is equal for equal arguments."""
-        digest = hashlib.sha256(encode((sorted(self.parameters.items()), self.datasets)))
+        parameters = sorted(normalize_parameters(self.parameters).items())
+        digest = hashlib.sha256(encode((parameters, self.datasets)))
         return f"{self.request_id}-{digest.hexdigest()[:32]}"
 
     def is_asked_by(self, run: RunDocument | models.Run) -> bool:
         """Tell whether run has these parameters and datasets."""
-        has_values = all(run.parameters.get(name) == item for name, item in self.parameters.items())
+        values, expected = map(normalize_parameters, (run.parameters, self.parameters))
+        has_values = all(values.get(name) == item for name, item in expected.items())
         return has_values and list(run.datasets) == self.datasets
 
 

@@ -5,7 +5,7 @@ import re
 from collections.abc import Iterator, Sequence
 
 from riverbend.client.models import Run
-from riverbend.protocol.documents import RunDocument, compute_run_id
+from riverbend.protocol.documents import RunDocument, compute_run_id, normalize_parameters
 from riverbend.views.formatting import SHORT_ID_LENGTH
 
 _STEP_KEY_PATTERN = re.compile(r"step-([0-9]+)-([0-9a-f]{32})")
@@ -35,8 +35,8 @@ def list_earlier_legacy_keys(key: str) -> list[str]:
 
 def is_refinement(run: Run, probe: Run) -> bool:
     """Tell whether run asks the question of probe at a greater epsilon."""
-    has_question = (run.parameters, run.datasets) == (probe.parameters, probe.datasets)
-    return has_question and run.epsilon > probe.epsilon
+    has_parameters = normalize_parameters(run.parameters) == normalize_parameters(probe.parameters)
+    return has_parameters and run.datasets == probe.datasets and run.epsilon > probe.epsilon
 
 
 def get_probe_id(run: RunDocument) -> str:

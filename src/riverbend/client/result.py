@@ -141,7 +141,7 @@ class Result(ResultTable):
         self.request, self._release = request, request.release
         # For a catalog: whether the hub has confirmed that it has this run's key, or a later one.
         self.is_published = False
-        self._is_discarded_step = False
+        self._is_discarded_step = self._is_replaced = False
         draws: dict[str, Draw] = {}
         self.excluded: dict[str, str] = {}
         # The evidence that an export carries. openings holds (signed partial, plaintext) by owner.
@@ -292,6 +292,8 @@ class Result(ResultTable):
             return []
         if self._is_discarded_step:
             return ["This refinement is not published, since the step before has more hospitals."]
+        if self._is_replaced:
+            return ["A later run has replaced this one, so queries get that run's cells."]
         if self.is_published:
             return ["The catalog is published: every researcher can query its latest result."]
         return ["The hub did not confirm the catalog's publication. Read this result again."]

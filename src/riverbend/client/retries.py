@@ -6,7 +6,7 @@ from riverbend.client.models import Run
 from riverbend.client.result import Result
 from riverbend.model.request_file import RequestDraft, parse_dataset_names
 from riverbend.model.statistic import encode_parameters
-from riverbend.protocol.documents import get_owner
+from riverbend.protocol.documents import get_owner, normalize_parameters
 from riverbend.protocol.fits import is_counted_run
 from riverbend.protocol.reservations import RETRIED_REASONS
 from riverbend.system.errors import InvalidRequestError
@@ -31,10 +31,11 @@ def refuse_unequal_retry(
 
     runs are newest first. That run then has another epsilon, or precedes an import.
     """
-    encoded = encode_parameters(draft.statistic.parameters, parameters)
+    encoded = normalize_parameters(encode_parameters(draft.statistic.parameters, parameters))
     names = set(draft.datasets if datasets is None else parse_dataset_names(datasets))
     for run in runs:
-        if run.state == "failed" or run.parameters != encoded or set(run.datasets) != names:
+        is_equal = normalize_parameters(run.parameters) == encoded and set(run.datasets) == names
+        if run.state == "failed" or not is_equal:
             continue
         if run.state != "incomplete":
             return

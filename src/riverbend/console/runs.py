@@ -151,7 +151,8 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
     page.console.sent_run_keys.add(key)
     # The form always has an epsilon, which a margin replaces.
     arguments = (*question, None if margin else epsilon, float(deadline), key)
-    reuse = True if "reuse" in form else False if "repeat" in form else None
+    # A catalog's earlier values are published again at no charge.
+    reuse = True if "reuse" in form else False if "repeat" in form else draft.catalog or None
     if is_relative:
         result = await page.client.execute_run(
             *arguments, relative_margin=margin, reuse=reuse, _is_key_new=is_key_new
