@@ -176,6 +176,12 @@ def _distrust_every_restore(is_double_loss, copies):
     return copies.own_state == "lost" or is_double_loss(copies)
 
 
+def _ignore_returned_rejections(set_outcome, votes, request_id, outcome):
+    """A hospital returns the outcome too, if it has stored that before the restore."""
+    if outcome != "rejected" or request_id in votes.tentative_outcomes:
+        set_outcome(votes, request_id, outcome)
+
+
 def _keep_assumptions(end_generation, generations, is_history_lost):
     records = [item for item in generations._owners.records.values() if item.assumes_no_loss]
     end_generation(generations, is_history_lost)
@@ -225,11 +231,13 @@ BUGS = {
         check_outcome_after_a_double_loss,
         "outcome rejected became pending",
         replace_result(VoteTable, "recount_votes"),
+        Injection(VoteTable, "set_outcome", _ignore_returned_rejections),
     ),
     "counting no vote again after a lost vote has been synced": (
         check_outcome_after_a_lost_vote,
         "outcome rejected became pending",
         replace_result(VoteTable, "recount_votes"),
+        Injection(VoteTable, "set_outcome", _ignore_returned_rejections),
     ),
     "applying a proof to a rollback that every hospital has synced": (
         check_proof_after_a_network_sync,
