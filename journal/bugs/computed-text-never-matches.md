@@ -6,12 +6,19 @@ An independent model tester of the clients was charged for eight conditions that
 **Cause.** [The check of texts](impossible-keys-and-filters.md) read only texts that derive from a stored column, and one test at a time.
 
 **Fix.** `query/analysis/exclusive_texts.py` intersects the texts that a subject can have with all the conjuncts that test it. It reads the filters that every row must pass, and each aggregate's own condition.
-A parameter's value is compared with labels and date formats by the existing check, which refuses only that run. `NOT IN` with a NULL is refused like `= NULL`.
+A parameter's value is refused, for that run only, if every expression that reads it is a conjunct `text = $name` or `text LIKE $name` that no label or date format passes. `NOT IN` with a NULL is refused like `= NULL`.
 
 **Wrong guess.** The texts of a subject came from the rule for keys, which narrowed them by every filter. That refused `lag(sex) = 'M'` after `sex = 'F'`, and `count_if(sex = 'M')` in a table of women.
 Both rules now take a value's texts from the operator that defines it.
 
-**Cost.** An approved request of an earlier release with such a condition is refused before its run. A parameter is not compared with the labels of a query that has a union, since the optimizer
-copies the filter to branches that lack the label.
+**Regressions.** An independent model tester of the first fix found three kinds of valid SQL that it refused.
+
+| SQL | Cause | Correction |
+|---|---|---|
+| `lower(coalesce(label, 'Other')) = 'other'` above a left join | The operator that defines `label` is below the join, where it is never NULL. | Every column counts as nullable. |
+| `($s = 'ed' OR type = 'a') AND ($s = 'ip' OR type = 'b')`, and `$s IN (...)` in two branches of a union | An operand without a column was dropped from its `OR`, or became a subject. | It makes the `OR` undecidable. |
+| `first_label = $s OR second_label = $s`, and a warning for `$s = 'all' OR label = $s` | Each label was judged alone. | The rule above, on all uses of the parameter. It replaced an exception for unions. |
+
+**Cost.** An approved request of an earlier release with such a condition is refused before its run. A misspelled value of a parameter that is compared with a label inside an `OR` is accepted.
 
 **Tests.** `tests/query/test_exclusive_texts.py`, and `test_a_parameter_must_match_a_text_that_the_sql_writes` in `tests/query/test_unmatched_conditions.py`.

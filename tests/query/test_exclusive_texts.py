@@ -53,6 +53,8 @@ def test_a_condition_that_no_text_passes_is_refused(template, condition):
         "age_group = 'senior' OR age > 80",
         "age_group >= 'b' AND age_group < 'd'",
         "$p = 'all' OR age_group = $p",
+        "($p = 'all' OR sex = 'F') AND ($p = 'adult' OR sex = 'M')",
+        "(code = 'I10' OR contains('E11,E10', code)) AND code LIKE 'E%'",
         "dayname(admit_date) IN ('Saturday', 'Sunday')",
         "strftime(admit_date, '%Y-%m') BETWEEN '2020' AND '2021'",
         "strftime(admit_date, '%Y-%m-%d') LIKE '2020-01%'",
@@ -89,6 +91,13 @@ def test_a_condition_that_a_text_passes_is_accepted(template, condition):
             GROUP BY patient_id) WHERE low = 'adult' AND high = 'child'""",
         """SELECT count(*) FROM (SELECT sex, lag(sex) OVER (PARTITION BY patient_id
             ORDER BY admit_date) AS previous FROM visits QUALIFY sex = 'F') WHERE previous = 'M'""",
+        """SELECT count(*) FROM (FROM visits WHERE age < 18 AND $p IN ('all', 'child')
+            UNION ALL FROM visits WHERE age >= 18 AND $p IN ('adult', 'senior'))""",
+        """SELECT count(*) FROM visits LEFT JOIN (VALUES ('E11', 'Diabetes')) c(prefix, label)
+            ON left(diagnosis_code, 3) = prefix WHERE lower(coalesce(label, 'Other')) = 'other'""",
+        """SELECT count(*) FROM visits LEFT JOIN (SELECT patient_id, count(*) AS n FROM visits
+            WHERE age > 50 GROUP BY 1) USING (patient_id)
+            WHERE least(coalesce(n, 0), 3)::TEXT = '0'""",
     ],
 )
 def test_tests_of_different_rows_are_independent(sql):

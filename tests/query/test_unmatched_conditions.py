@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from riverbend import InvalidRequestError
 from riverbend.query.analysis.unmatched_conditions import refuse_unmatched_conditions
-from riverbend.query.analysis.unmatched_texts import collect_listed_texts
+from riverbend.query.analysis.unmatched_texts import collect_listed_texts, list_unmatched_texts
 from riverbend.query.compiler import compile_statistic
 from tests.data.samples import SCHEMA
 from tests.query.harness import make_statistic
@@ -108,8 +108,21 @@ def test_a_parameter_must_match_a_text_that_the_sql_writes(text, expected, missp
     check_condition(f"{text} = $p", expected)
     check_condition(f"$p = 'all' OR {text} = $p", "all")
     check_condition(f"{text} <> $p", misspelled)
+    check_condition(f"{text} = $p OR age > 80", misspelled)
+    check_condition(f"{text} = $p OR if(sex = 'F', 'women', 'men') = $p", "women")
     with pytest.raises(InvalidRequestError, match=f"is never '{misspelled}'"):
         check_condition(f"{text} = $p", misspelled)
+
+
+def test_a_parameter_needs_to_match_only_one_of_several_labels():
+    sql = """SELECT count_if(if(age < 18, 'child', 'adult') = $p) AS a,
+        count_if(if(sex = 'F', 'women', 'men') = $p) AS b FROM visits"""
+    statistic = make_statistic(sql, parameters={"p": {"type": "text", "values": ["all", "men"]}})
+    plan, schemas = compile_statistic(statistic, SCHEMA), {"a/visits": SCHEMA}
+    assert not list_unmatched_texts(plan, SCHEMA, {"p": ["all", "men"]})
+    refuse_unmatched_conditions({"a/visits": plan}, schemas, {"p": ["men"]})
+    with pytest.raises(InvalidRequestError, match="is never 'Men'"):
+        refuse_unmatched_conditions({"a/visits": plan}, schemas, {"p": ["Men"]})
 
 
 def test_one_hospital_may_lack_a_value_but_not_spell_it_differently():

@@ -55,12 +55,12 @@ def _list_alternatives(conjunct: Expression) -> list[TextTest]:
     """Return the tests of an OR that compares one text with constants, or else nothing."""
     tests: list[TextTest] = []
     for part in split_connective("or", conjunct):
-        found = list(list_node_tests(part))
+        # A comparison also gives its mirror image, which omits the other options of an IN.
+        found = list(list_node_tests(part))[: -1 if is_operation(part, "in") else None]
+        found = [test for test in found if get_column_names(test.subject)]
         if not found or is_operation(part, "not_equal") or is_operation(part, "and"):
             return []
-        # A comparison also gives its mirror image, which omits the other options of an IN.
-        is_list = is_operation(part, "in")
-        tests += found[:-1] if is_list else (t for t in found if get_column_names(t.subject))
+        tests += found
     is_plain = all(
         test.subject == tests[0].subject and all(isinstance(a, Constant) for a in test.arguments)
         for test in tests

@@ -15,13 +15,14 @@ from riverbend.model.expressions import (
     encode_value,
     get_column_names,
 )
-from riverbend.model.relations import Relation, get_output_names, walk_relation
+from riverbend.model.relations import Join, Relation, Values, get_output_names, walk_relation
 from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.analysis.key_neighbors import collect_definitions, resolve_column
 from riverbend.query.render.evaluation import evaluate_expression
 
 _ANY_TEXT = "(?s:.*)"
 _MAX_NODE_COUNT = 200
+_ONE_ROW = Values((), ((),))
 _PATTERNS = {
     "integer_to_text": "0|-?[1-9][0-9]*",
     "date_to_text": "[0-9]{4}-(?:0[1-9]|1[0-2])-(?:0[1-9]|[12][0-9]|3[01])",
@@ -68,7 +69,9 @@ class KeyTexts:
         # A later filter on node does not restrict the value that LAG or MIN took from another row.
         names = get_column_names(node)
         sources = (item for item in self._relations if names <= get_output_names(item))
-        if values := self._inference.infer_domain(node, next(sources, None)).values:
+        # An outer join, LAG or an empty aggregate above the source can make any column NULL.
+        rows = Join("left", _ONE_ROW, next(sources, _ONE_ROW))
+        if values := self._inference.infer_domain(node, rows).values:
             return [re.escape(str(value)) for value in values]
         return [_PATTERNS.get(node.function, _ANY_TEXT) if isinstance(node, Call) else _ANY_TEXT]
 

@@ -8,6 +8,7 @@ from collections.abc import Iterator, Mapping
 
 from riverbend.model.expressions import (
     BOOLEAN,
+    TEXT,
     Call,
     Expression,
     Operation,
@@ -24,6 +25,7 @@ from riverbend.query.analysis.unmatched_texts import (
     ParameterTexts,
     TextChecker,
     TextTest,
+    describe_failure,
     list_node_tests,
 )
 from riverbend.query.builders import split_connective
@@ -56,6 +58,8 @@ def _list_unmatched_conditions(
     plan: Plan, schema: Schema, parameters: ParameterTexts
 ) -> Iterator[Mismatch]:
     steps = StepCounter(MAX_STEP_COUNT)
+    required_tests: list[tuple[TextChecker, TextTest]] = []
+    other_conjuncts: list[Expression] = []
     for aggregation in plan.aggregations:
         relations = list(walk_relation(aggregation.input))
         checker = TextChecker(relations, schema, parameters, steps)
@@ -75,6 +79,34 @@ def _list_unmatched_conditions(
             # The exclusion of an impossible value, as in sex <> 'unknown', is harmless.
             is_empty = not is_negated and all(item.kind == "impossible" for item in mismatches)
             yield from misspellings or (mismatches if is_empty else ())
+        for part in (aggregation, *relations) if parameters else ():
+            for item in (c for e in list_expressions(part) for c in split_connective("and", e)):
+                if id(part) not in negated_ids and (test := _get_parameter_test(item)):
+                    required_tests.append((checker, test))
+                    other_conjuncts.append(test.subject)
+                else:
+                    other_conjuncts.append(item)
+    # A value that any other expression reads may be meant for that one.
+    other_nodes = set(list_distinct_nodes(*other_conjuncts))
+    for name, values in parameters.items():
+        parameter = Parameter(name, TEXT)
+        tests_of_parameter = [item for item in required_tests if parameter in item[1].arguments]
+        if not tests_of_parameter or parameter in other_nodes:
+            continue
+        if all(c.is_unmatched_label(t, value) for value in values for c, t in tests_of_parameter):
+            failure = describe_failure(tests_of_parameter[0][1].operator, values[:1])
+            summary = f"the text compared with ${name} {failure}"
+            yield Mismatch("impossible", summary, "Spell it as the SQL writes it.")
+
+
+def _get_parameter_test(conjunct: Expression) -> TextTest | None:
+    """Return conjunct if it is `subject = $name` or `subject LIKE $name`."""
+    match conjunct:
+        case Operation("equal" | "like" as operator, (subject, Parameter() as parameter)) | (
+            Operation("equal" as operator, (Parameter() as parameter, subject))
+        ) if get_column_names(subject):
+            return TextTest(operator, subject, (parameter,))
+    return None
 
 
 def _check_alternatives(checker: TextChecker, tests: tuple[TextTest, ...]) -> list[Mismatch]:

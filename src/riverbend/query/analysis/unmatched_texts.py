@@ -21,10 +21,9 @@ from riverbend.model.expressions import (
     Operation,
     Parameter,
     Value,
-    get_column_names,
     list_distinct_nodes,
 )
-from riverbend.model.relations import Relation, Scan, UnionAll, list_column_sources, walk_relation
+from riverbend.model.relations import Relation, Scan, list_column_sources, walk_relation
 from riverbend.model.schema import Column as SchemaColumn
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import ParameterDomain
@@ -200,7 +199,6 @@ class TextChecker:
         steps: StepCounter,
     ) -> None:
         self._origins = _trace_origins(relations, schema)
-        self._has_union = any(isinstance(item, UnionAll) for item in relations)
         self._parameters = parameters
         self._steps = steps
         self._values: dict[Expression, Sequence[Value]] = {}
@@ -217,6 +215,15 @@ class TextChecker:
         except (UndecidableError, InvalidRequestError):
             yield None
 
+    def is_unmatched_label(self, test: TextTest, value: str) -> bool:
+        """Return whether the SQL writes all texts of test's subject, and none passes with value."""
+        try:
+            sources = self._list_sources(test.subject, set(), 0, "declared")
+            is_label = not any(item.column for item in sources)
+            return is_label and not self._can_match(sources, test.operator, [value])
+        except (UndecidableError, InvalidRequestError):
+            return False
+
     def _check_values(self, test: TextTest) -> Iterator[Mismatch | None]:
         self._steps.count_steps(1)
         row_count = max(len(self._list_values(item)) for item in test.arguments)
@@ -227,8 +234,7 @@ class TextChecker:
             arguments = [self._get_value(item, row_index) for item in test.arguments]
             list_sources = functools.partial(self._list_sources, test.subject, variables, row_index)
             try:
-                mismatch = self._find_mismatch(list_sources, test.operator, arguments)
-                yield mismatch or self._find_label_mismatch(test, list_sources, arguments)
+                yield self._find_mismatch(list_sources, test.operator, arguments)
             except UndecidableError:
                 yield None
 
@@ -348,7 +354,7 @@ class TextChecker:
             return None
         column, hint = source.column, _find_syntax_hint(operator, text)
         can_match = functools.partial(self._can_match, operator=operator, arguments=arguments)
-        summary = f"{source.sql} {_describe_failure(operator, arguments)}"
+        summary = f"{source.sql} {describe_failure(operator, arguments)}"
         trimmed_text = text.strip(_PADDING)
         is_padded = trimmed_text not in ("", text) and operator in ("equal", "like", "starts_with")
         if is_padded and not column.values and not can_match(list_sources("trimmed")):
@@ -388,25 +394,6 @@ class TextChecker:
             return Mismatch("misspelled", summary, hint)
         is_possible = is_open and can_match(list_sources("any"))
         return Mismatch("unusual" if is_possible else "impossible", summary, hint)
-
-    def _find_label_mismatch(
-        self,
-        test: TextTest,
-        list_sources: Callable[[_Domain], list[_Source]],
-        arguments: list[Value],
-    ) -> Mismatch | None:
-        """Check a parameter against the texts that the SQL writes."""
-        name = test.arguments[0].name if isinstance(test.arguments[0], Parameter) else None
-        # The optimizer copies a filter to each branch of a union, which has only some labels.
-        if not name or self._has_union or not get_column_names(test.subject):
-            return None
-        sources = list_sources("declared")
-        if any(item.column for item in sources) or self._can_match(
-            sources, test.operator, arguments
-        ):
-            return None
-        summary = f"the text compared with ${name} {_describe_failure(test.operator, arguments)}"
-        return Mismatch("impossible", summary, "Spell it as the SQL writes it.")
 
     def _find_dotless_code_hint(
         self, sources: list[_Source], operator: str, text: str
@@ -452,7 +439,8 @@ def _find_syntax_hint(operator: str, text: str) -> str | None:
     return None
 
 
-def _describe_failure(operator: str, arguments: Sequence[Value]) -> str:
+def describe_failure(operator: str, arguments: Sequence[Value]) -> str:
+    """Return the predicate of a message about a subject that fails the test."""
     template = {
         "equal": "is never {}",
         "less": "is never less than {}",
