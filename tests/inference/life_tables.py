@@ -92,6 +92,8 @@ LIMITS = [
     f"""WHERE CASE WHEN EXISTS (FROM {VISITS} AND v.admit_date > start + 900) THEN 'long stay'
         ELSE 'other' END NOT LIKE 'long%'""",
     "WHERE days < 900",
+    f"WHERE NOT EXISTS (FROM {VISITS} AND abs(v.admit_date - start) > 900)",
+    f"WHERE NOT EXISTS (FROM {VISITS} AND date_trunc('month', v.admit_date) > start + 900)",
     "WHERE if(days < 900, 'included', 'excluded: long') NOT LIKE 'excluded%'",
 ]
 
@@ -114,7 +116,7 @@ CRITERIA = [
     f"WHERE NOT EXISTS (FROM {VISITS} AND v.admit_date <= start + 30 AND {_EVENT})",
     f"WHERE NOT EXISTS (FROM {VISITS} AND diagnosis_code LIKE 'C%')",
     f"WHERE NOT EXISTS (FROM {VISITS} AND v.admit_date > start + 36500)",
-    f"WHERE NOT EXISTS (FROM {VISITS} AND v.admit_date > DATE '2029-12-31')",
+    f"WHERE NOT EXISTS (FROM {VISITS} AND v.admit_date > DATE '2030-12-31')",
     f"""WHERE start >= DATE '2021-01-01'
         AND NOT EXISTS (FROM {VISITS} AND v.admit_date > start + 3660)""",
     f"WHERE (SELECT count(*) FROM {VISITS}) >= 2",
@@ -135,9 +137,32 @@ _ORIGIN = """p AS (SELECT patient_id AS id, bool_or(age > 90) AS died,
 _NEXT_VISIT = f"""{_ENTRY}, p AS (SELECT e.patient_id AS id, start, r.visit_id IS NOT NULL AS died,
     coalesce(r.admit_date, DATE '2030-12-31') - start AS days FROM entry e
     ASOF LEFT JOIN visits r ON r.patient_id = e.patient_id AND r.admit_date > start)"""
+_LAST_DATE = f"""p AS (SELECT patient_id AS id, min(admit_date) AS start, max(admit_date) AS last,
+    last - start AS days, {_DIED} AS died FROM visits GROUP BY 1)"""
+_EXITS = "discharge_status IN ('died', 'transfer')"
 
 # The CTEs and the clause of further tables.
 OTHER_LIMITS = [
+    (_LAST_DATE, "WHERE year(start) = 2018 AND last <= DATE '2020-12-31'"),
+    (_LAST_DATE, "WHERE year(last) <= 2020"),
+    (_LAST_DATE, f"WHERE NOT EXISTS (FROM {VISITS} AND admit_date > DATE '2020-12-31')"),
+    # A patient whose last row is later has no row within these windows.
+    *(
+        (FOLLOW_UPS[name].replace(" WHERE admit_date", f" WHERE {test} AND admit_date"), "")
+        for name in ("window of differences", "last row of a window")
+        for test in (_EXITS, "admit_date > start")
+    ),
+    (
+        f"exits AS (FROM visits WHERE {_EXITS}), "
+        + FOLLOW_UPS["window of differences"].replace("JOIN visits", "JOIN exits"),
+        "",
+    ),
+    (
+        """l AS (SELECT patient_id, max(admit_date) AS last FROM visits GROUP BY 1),
+        p AS (SELECT bool_or(age > 90) AS died, max(last - admit_date) AS days
+        FROM visits JOIN l USING (patient_id) WHERE last - admit_date < 900 GROUP BY patient_id)""",
+        "",
+    ),
     (_EVENTS.format(f"min(admit_date) - start AS days {_JOINED} WHERE {_WINDOW}"), ""),
     (
         _EVENTS.format(f"min(admit_date) FILTER ({_WINDOW}) - start AS days {_JOINED}"),
@@ -166,6 +191,9 @@ OTHER_LIMITS = [
     ),
 ]
 OTHER_CRITERIA = [
+    (_LAST_DATE, "WHERE year(start) = 2018 AND last >= DATE '2019-01-01'"),
+    (_LAST_DATE, f"WHERE EXISTS (FROM {VISITS} AND year(admit_date) = 2020)"),
+    (_LAST_DATE, f"WHERE NOT EXISTS (FROM {VISITS} AND year(admit_date) = 2020)"),
     (
         _EVENTS.format(
             f"coalesce(min(admit_date) FILTER ({_WINDOW}) - start, 365) AS days {_JOINED}"

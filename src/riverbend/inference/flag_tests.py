@@ -104,11 +104,11 @@ def _evaluate_test(
     instance.set("negate", None)
     pairs = zip(test.walk(), instance.walk(), strict=True)
     next(copy for node, copy in pairs if node is operand).replace(exp.paren(result))
-    return _evaluate_condition(f"{'NOT ' * is_negated}({instance.sql('duckdb')})")
+    return evaluate_condition(f"{'NOT ' * is_negated}({instance.sql('duckdb')})")
 
 
 @functools.lru_cache(maxsize=1_024)
-def _evaluate_condition(sql: str) -> bool | None:
+def evaluate_condition(sql: str) -> bool | None:
     """Return whether a condition without columns is TRUE, or None if it has a parameter."""
     try:
         return bool(execute_query(f"SELECT {sql}")[0][0])

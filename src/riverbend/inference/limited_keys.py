@@ -221,27 +221,37 @@ class _Time:
         for end, start in itertools.product(ends, starts if self._starts else [None]):
             if get_scope(end) in self._rows.tables or (start and start.type != end.type):
                 continue
-            latest = self._infer_domain(end, parameters, has_start=bool(start)).high
-            latest -= self._infer_domain(start, parameters, has_start=True).low if start else 0
-            if not math.isfinite(latest):
-                continue
-            patients = (
-                _Patient(self, end, start, distance, parameters)
-                for distance in (LinearRange(latest, latest), LinearRange())
-            )
-            failures = (patient.list_failures(self._rows.conditions) for patient in patients)
-            if next(failures) and not next(failures):
+            # A limit on the dates of one row, such as a stay, selects a period.
+            is_one_row = start is not None and get_scope(start) == get_scope(end)
+            latest = self._infer_domain(end, parameters, selects_period=is_one_row).high
+            # Without a start, the end is a calendar date that a constant can limit.
+            cases: dict[Column | None, float] = {} if is_one_row else {None: latest}
+            if start:
+                earliest = self._infer_domain(start, parameters, selects_period=True).low
+                cases[start] = latest - earliest
+            if any(self._drops_patient(end, *case, parameters) for case in cases.items()):
                 return True
         return False
 
+    def _drops_patient(
+        self, end: Column, start: Column | None, distance: float, parameters: Mapping[str, Domain]
+    ) -> bool:
+        """Return whether a condition fails at this distance, and none at an unknown one."""
+        patients = (
+            _Patient(self, end, start, item, parameters)
+            for item in (LinearRange(distance, distance), LinearRange())
+        )
+        failures = (patient.list_failures(self._rows.conditions) for patient in patients)
+        return bool(math.isfinite(distance) and next(failures) and not next(failures))
+
     def _infer_domain(
-        self, column: Column, parameters: Mapping[str, Domain], has_start: bool
+        self, column: Column, parameters: Mapping[str, Domain], selects_period: bool
     ) -> Domain:
         """Return the values of column that the conditions on it alone allow."""
         witness, domain = self.find_witness(column), self.terms.get_stored_domain(column)
         values = {node: value for node, (_, value) in self.selections.items()}
-        # A limit on the date of a start or an end selects a period, unless that date is the time.
-        tests = [self.terms.map_nodes(t, values.get) for t in self._rows.conditions if has_start]
+        conditions = self._rows.conditions if selects_period else ()
+        tests = [self.terms.map_nodes(test, values.get) for test in conditions]
         tests = [
             test
             for test in (*tests, *(witness.conditions if witness else ()))

@@ -142,6 +142,10 @@ def _derive_range(name: str, node: Operation | Call, ranges: Sequence[LinearRang
             return first.scale_range(1 / factor, error=name == "integer_divide")
         case "floor" | "ceil" | "round", _:
             return first.scale_range(1, error=1)
+        case "abs", _ if not first.slope:
+            return LinearRange(max(first.low, -first.high, 0), max(first.high, -first.low))
+        case "date_trunc", (Constant(str(unit)), day) if day.type == DATE and unit in _UNIT_DAYS:
+            return last.add_range(LinearRange(-math.floor(_UNIT_DAYS[unit]), 0))
         case "cast", (source,):
             error = node.type.kind != "double" and (
                 source.type.kind == "double" or source.type.scale > node.type.scale

@@ -11,7 +11,7 @@ from collections.abc import Collection, Hashable, Iterable, Iterator
 from sqlglot import exp
 
 from riverbend.inference.case_coverage import is_exhaustive
-from riverbend.inference.flag_tests import list_flag_conditions
+from riverbend.inference.flag_tests import evaluate_condition, list_flag_conditions
 from riverbend.inference.sql_sources import (
     find_star_source,
     has_constant_values,
@@ -74,9 +74,7 @@ class TimeTrace:
     @property
     def is_duration(self) -> bool:
         """Whether the key derives from the difference of two values."""
-        terms = [term for key in self._keys for term in self._list_terms(key)]
-        picked = (t.expressions[0] for t in terms if get_function_name(t) in _PICKING_AGGREGATES)
-        return bool(_list_ends([*terms, *(t for item in picked for t in self._list_terms(item))]))
+        return bool(_list_ends(self._list_picked_terms(self._keys)))
 
     def list_time_filters(self, total_names: Collection[str]) -> Iterator[tuple[exp.Expr, bool]]:
         """Yield each test that can drop a patient, although it keeps one with an earlier time.
@@ -90,7 +88,7 @@ class TimeTrace:
         for term in [item for item in terms if get_function_name(item) in _PICKING_AGGREGATES]:
             inner_terms = self._list_terms(term.expressions[0])
             # One on the dates of a patient's last row only censors her.
-            has_origin = has_fixed_origin or any(map(self._has_common_origin, inner_terms))
+            has_origin = has_fixed_origin or any(map(self._keeps_start_row, inner_terms))
             terms += [] if has_origin and get_function_name(term) == "max" else inner_terms
         selects = {id(term.parent_select): term.parent_select for term in terms}.values()
         tests = [test for select in selects if select for test in list_row_tests(select)]
@@ -104,19 +102,33 @@ class TimeTrace:
                 yield node, is_negated
         yield from _CopyTrace(self._keys, self._redundant_tests).list_copy_filters()
 
-    def _has_common_origin(self, term: exp.Expr) -> bool:
-        """Return whether term is the time since a date that its own stored row does not have."""
-        if (ends := _split_difference(term)) is None:
-            return _has_fixed_origin(term)
-        start_rows, end_rows = (
-            {
-                (id(item.parent_select), item.table.lower())
-                for item in self._list_terms(end)
-                if isinstance(item, exp.Column) and not resolve_column(item, True)
-            }
-            for end in ends
+    def _keeps_start_row(self, term: exp.Expr) -> bool:
+        """Return whether term is a time since a start, whose row passes the filters of the end's.
+
+        Only then does a window leave a row to each patient whose last row is later.
+        """
+        is_fixed = _has_fixed_origin(term)
+        ends = _split_difference(term) or ((term.expression, term.this) if is_fixed else None)
+        if ends is None:
+            return False
+        start, end = ends
+        if not isinstance(end, exp.Column) or resolve_column(end, True) or find_star_source(end):
+            return False
+        names = {item.name.lower() for item in self._list_picked_terms([start])}
+        if not (end.parent_select and (is_fixed or end.name.lower() in names)):
+            return False
+        return all(
+            not is_negated and _admits_start_row(test, start, end)
+            for condition, is_negated in list_row_tests(end.parent_select)
+            if isinstance(condition.parent, exp.Where | exp.Join)
+            for test in list_conjuncts(condition)
         )
-        return start_rows.isdisjoint(end_rows)
+
+    def _list_picked_terms(self, roots: Iterable[exp.Expr]) -> list[exp.Expr]:
+        """Return the terms of roots, and those of the values that their aggregates pick."""
+        terms = [term for root in roots for term in self._list_terms(root)]
+        picked = (t.expressions[0] for t in terms if get_function_name(t) in _PICKING_AGGREGATES)
+        return [*terms, *(term for item in picked for term in self._list_terms(item))]
 
     def _split_tests(
         self, tests: Iterable[tuple[exp.Expr, bool]]
@@ -195,7 +207,7 @@ class TimeTrace:
             for key in (window.args["order"].expressions[:1] if window.args.get("order") else ())
             if key.args.get("desc")
         ]
-        differences = filter(self._has_common_origin, terms) if dates else ()
+        differences = filter(self._keeps_start_row, terms) if dates else ()
         ends = [end for _, end in _list_ends(differences)]
         return any(self._reads_terms(date, ends) for date in dates)
 
@@ -368,6 +380,20 @@ def _has_fixed_origin(term: exp.Expr) -> bool:
     return bool(
         origin and (is_date or origin.find(exp.Placeholder)) and has_constant_values(origin)
     )
+
+
+def _admits_start_row(test: exp.Expr, start: exp.Expr, end: exp.Expr) -> bool:
+    """Return whether test reads no other column of end's row, and can hold if end equals start."""
+    columns = list(test.find_all(exp.Column))
+    # A join by the patient's id.
+    if isinstance(test, exp.EQ) and len(columns) > len({item.name.lower() for item in columns}):
+        return True
+    if any(item not in (start, end) and not resolve_column(item, True) for item in columns):
+        return False
+    date = exp.cast(exp.Literal.string("2020-01-01"), "date")
+    instance = test.transform(lambda node: date.copy() if node in (start, end) else node)
+    reads_both = start in columns and end in columns
+    return not reads_both or evaluate_condition(instance.sql("duckdb")) is not False
 
 
 def _list_ordered_pairs(test: exp.Expr, is_negated: bool, is_lookup: bool) -> list[_Pair]:
