@@ -23,6 +23,7 @@ table's column that lists most of the entry's values is a band, unless the SQL e
 
 **Two false refusals.** A model tester was refused a cumulative sum over listed months, and `upper(code) AS code`. Only whole numbers had counted as consecutive. Now values are consecutive if the key can
 have no other between them, which covers dates, `'2024-01'` and 202401. `upper`, `lower` and `trim` of a stored key are accepted if import stores each listed text in no other case. For free text they stay
-refused, since the row `UNKNOWN` would lack the patients with `unknown`. See `test_consecutive_months_of_a_constant_table_are_no_bands` and `test_an_entry_lists_the_codes_whose_case_import_has_set`.
+refused, since the row `UNKNOWN` would lack the patients with `unknown`. A first version accepted them for a pattern with `allows_other_text`. An independent model tester then got 400 for 800 after an import with `verbatim_columns`, which keeps `e11.9` there.
+Earlier snapshots do not state that option, so such a column counts as free text, and needs another alias. See `test_consecutive_months_of_a_constant_table_are_no_bands` and `test_an_entry_lists_the_codes_whose_case_import_has_set`.
 
 **Tests.** `test_an_entry_applies_to_a_key_that_its_output_column_labels` and `test_an_entry_that_names_two_values_is_refused` in `tests/query/test_sql_ambiguities.py`.

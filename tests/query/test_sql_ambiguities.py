@@ -241,12 +241,12 @@ def test_an_entry_lists_the_codes_whose_case_import_has_set(sql):
         cells = f"SELECT {column} AS code, count(*) AS n FROM visits GROUP BY 1"
         return compile_sql(sql.format(cells), keys={"code": codes}).release.tables[0].keys[0].values
 
-    assert compile_codes("diagnosis_code", ["E11.9", "I10"]) == ("E11.9", "I10")
+    assert compile_codes("sex", ["F", "M"]) == ("F", "M")
     assert compile_codes("procedure_code", ["99213"]) == ("99213",)
-    for column in ("diagnosis_code", "procedure_code"):
-        # Either column can also store 'unknown', which the entry would omit from that row.
+    for column, code in (("diagnosis_code", "E11.9"), ("procedure_code", "UNKNOWN")):
+        # A verbatim import also stores the code in lower case, which the entry would omit.
         with pytest.raises(InvalidRequestError, match="both an output column and an input column"):
-            compile_codes(column, ["UNKNOWN"])
+            compile_codes(column, [code])
 
 
 def test_an_entry_does_not_list_the_categories_of_a_subquerys_codes():

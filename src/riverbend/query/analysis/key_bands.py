@@ -157,7 +157,8 @@ def _has_one_case(column: SchemaColumn, text: str) -> bool:
         return True
     cases = {text, text.lower(), text.upper()}
     matches = [item for item in cases if re.fullmatch(column.pattern, item)]
-    return matches == [text] and not column.import_rules.verbatim
+    # Where other text is allowed, a mapping's verbatim_columns keeps every spelling.
+    return matches == [text] and not column.import_rules.allows_other_text
 
 
 def _is_copy_or_label(value: Expression, declared: Collection[Value]) -> bool:
