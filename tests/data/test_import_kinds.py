@@ -87,6 +87,16 @@ READABLE_EXPORTS = {
     "NA outside a pattern": (f"{ICD10}, nullable = true", create_csv("NA", "I10"), "I10 None"),
     "null markers": (TEXT, create_csv(".", "<NA>", "(null)", "nan"), "None None None None"),
     "missing numbers": (AGE, create_csv(".", "None", "<NA>", "na"), "None None None None"),
+    "ICD-10 beside placeholders": (
+        f"{ICD10}, allows_other_text = true",
+        create_csv("E8770", "E030", "999", "0000"),
+        "0000 999 E03.0 E87.70",
+    ),
+    "ICD-10 beside ICD-9": (
+        f"{ICD10}, allows_other_text = true",
+        create_csv("E119", "E039", "E87.6", "V5861", "4019"),
+        "4019 E03.9 E11.9 E87.6 V58.61",
+    ),
     "declared form": (ICD10, create_csv("E11.9", "e11.9", "E119", "i10."), "E11.9 E11.9 E11.9 I10"),
     "thousands in tabs": (
         COST,
@@ -171,6 +181,12 @@ AMBIGUOUS_EXPORTS = {
         ]
     },
     "code case": (TEXT, create_csv("E11.9", "e11.9"), VERBATIM, ["E11.9", "e11.9"]),
+    "ICD-9 external cause": (
+        f"{ICD10}, allows_other_text = true",
+        {"a": create_csv("E8490"), "b": create_table(["4019"])},
+        VERBATIM,
+        ["4019", "E8490"],
+    ),
     "code dots": (
         TEXT,
         {"a": create_csv("E11.9"), "b": create_table(["E119"])},

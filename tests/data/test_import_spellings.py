@@ -259,3 +259,16 @@ def test_a_file_is_committed_once_a_vacuum_has_deleted_the_markers_of_its_job(tm
     assert import_values(tmp_path, TEXT, files | {"_committed_2": log}) == ["a", "b"]
     with pytest.raises(InvalidRequestError, match="never committed"):
         import_values(tmp_path, TEXT, files | {"_committed_2": log, "_committed_1": log})
+
+
+@pytest.mark.parametrize("marker", ["NULL", "\\N", "<NA>", "nan"])
+def test_a_default_marker_that_null_values_omits_is_refused_in_open_text(tmp_path, marker):
+    content, mapping = create_csv(marker, "N/A", "999"), 'null_values = ["999"]'
+    with pytest.raises(InvalidRequestError, match="verbatim_columns, or the value in null_values"):
+        import_values(tmp_path, TEXT, content, mapping)
+    for options, expected in (
+        (f"null_values = ['999', '{marker}']", ["N/A", "None", "None"]),
+        (f'{mapping}\nverbatim_columns = ["value"]', [marker, "N/A", "None"]),
+        ("null_values = []", [marker, "N/A", "999"]),
+    ):
+        assert import_values(tmp_path, TEXT, content, options) == sorted(expected)

@@ -41,6 +41,8 @@ _NULL_MARKERS = (
     *("NULL", "Null", "null", "(null)", "[NULL]", "<null>", "\\N", "."),
     *("N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NaT"),
 )
+# Programs write these for NULL, so null_values may have omitted them by mistake.
+_PROGRAM_NULL_MARKERS = tuple(item for item in _NULL_MARKERS if item.upper() not in (".", "N/A"))
 # In another case, these may be codes or names in open text, but are NULL in other columns.
 _LOWERCASE_MARKER_WORDS = ("na", "none", "nan", "nat")
 # R and Python write these for NULL, but open text can also mean sodium, or "no symptoms".
@@ -277,9 +279,8 @@ class ColumnConverter:
             texts = problems.reject_texts(texts, is_undecodable, cause, is_ambiguous=True)
             is_unprintable = pc.match_substring_regex(texts, r"\p{Cc}")
             texts = problems.reject_texts(texts, is_unprintable, "contains a control character")
-        if ambiguous_markers := self._list_ambiguous_markers(texts) + self._list_marker_variants(
-            texts
-        ):
+        ambiguous_markers = self._list_ambiguous_markers(texts, is_missing)
+        if ambiguous_markers := ambiguous_markers + self._list_marker_variants(texts):
             texts = problems.reject_texts(
                 texts,
                 pc.is_in(texts, pa.array(ambiguous_markers)),
@@ -314,10 +315,13 @@ class ColumnConverter:
         )
         return problems.reject_texts(texts, is_wrapped, cause, is_ambiguous=True)
 
-    def _list_ambiguous_markers(self, texts: pa.Array) -> tuple[str, ...]:
+    def _list_ambiguous_markers(self, texts: pa.Array, is_missing: pa.Array) -> tuple[str, ...]:
         if self._has_ambiguous_markers:
             is_na_null = pc.equal(texts, "NA").true_count and self._is_na_null()
             return ("None",) if is_na_null else _AMBIGUOUS_NULL_MARKERS
+        if self._mapping.null_values and self._is_open_text and not self._is_literal:
+            is_kept = pc.and_not(pc.is_in(texts, pa.array(_PROGRAM_NULL_MARKERS)), is_missing)
+            return tuple(texts.filter(is_kept).unique().to_pylist())
         if self._may_have_none_marker:
             return ("None",)
         has_na = self._may_have_na_marker and pc.equal(texts, "NA").true_count

@@ -28,6 +28,8 @@ _LONG_FLOAT_INTEGER_PATTERN = r"(-?[1-9]\d{3,})[.,]0+"
 _THOUSANDS_PATTERN = r"-?[1-9]\d{0,2}([.,]\d{3})+"
 _DOTTED_CODE = "dotted code"
 _NUMERIC_CODE_PATTERN = re.compile(r"[0-9]{3}\.[0-9]{1,2}")
+# The codes E000 to E030 and E800 to E999 of ICD-9, with the dot at the position of ICD-10.
+_EXTERNAL_CAUSE_PATTERN = r"(?i)E(0[0-2]|[89]\d)\.\d\d?|E03\.0"
 _UUID_PATTERN = r"(?i)\{?[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}\}?"
 _TOTAL_WORD_PATTERN = (
     r"((grand |sub)?tota(ls?|le|al|lt)( général| general| geral)?|(gesamt|zwischen)?summe|"
@@ -143,6 +145,15 @@ class TextParser:
             candidates[index].append(spelling)
         repairs = pa.array([c[0] if len(c) == 1 else None for c in candidates], pa.string())
         values = pc.if_else(is_match, texts, repairs.take(pc.index_in(texts, others)))
+        is_ambiguous = pc.and_not(match_texts(values, _EXTERNAL_CAUSE_PATTERN), is_match)
+        is_ambiguous = pc.and_not(is_ambiguous, pc.match_substring(texts, ".")).fill_null(False)
+        if is_ambiguous.true_count and self._evidence.table.count_facts(_list_icd9_facts):
+            cause = (
+                "may be a code of ICD-10, or an external cause of ICD-9, whose dot follows the "
+                "fourth character; in a mapping, list the column in verbatim_columns, or translate "
+                f"the code under [values.{column.name}]"
+            )
+            texts = problems.reject_texts(texts, is_ambiguous, cause, is_ambiguous=True)
         if column.import_rules.allows_other_text:
             return pc.coalesce(values, texts)
         cause = (
@@ -290,6 +301,12 @@ def _remove_fraction(texts: pa.Array, pattern: str) -> pa.Array:
 
 def _get_fractions(texts: pa.Array) -> pa.Array:
     return pc.ascii_ltrim(texts, "-0123456789")
+
+
+def _list_icd9_facts(values: DistinctValues) -> list[bool]:
+    """Return [True] if a text is a numeric code of ICD-9, and no placeholder such as 999."""
+    codes = values.texts.filter(match_texts(values.texts, r"\d{3}(\.?\d{1,2})?"))
+    return [True] * bool(match_texts(codes, r"(000|999).*").false_count)
 
 
 def _list_code_facts(values: DistinctValues) -> list[str]:
