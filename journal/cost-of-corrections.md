@@ -26,7 +26,7 @@ Earlier, with only the correction of the padding, three starts alternated with a
 
 ### Imported files
 
-These starts used the commands in [performance](../docs/performance.md#burst), on four virtual machines with 32 cores each. Only rows of one machine are comparable. Machines B and C also traced every job.
+These starts used the commands in [performance](../docs/performance.md#burst), on five virtual machines with 32 cores each. Only rows of one machine are comparable. Machines B and C also traced every job.
 The two fixes are those of [the nodes' memory](bugs/imported-segments-exceed-planned-memory.md) and of [hedges](bugs/hedges-overload-contended-cores.md). The ledgers reconciled in every start.
 
 | Machine | Code | Statistics | Incomplete runs of each start's two bursts | p99, s | CPU s of a burst |
@@ -39,9 +39,12 @@ The two fixes are those of [the nodes' memory](bugs/imported-segments-exceed-pla
 | C | Both fixes | `unseen` | 0, 0 | 8.3, 7.8 | 211 to 221 |
 | D | cbb78bd2, memory fix | `evaluation` | 0 in three starts | 30.2, 22.4; 19.4, 18.6; 19.4, 18.1 | 530 to 630 |
 | D | bb2fdd05, both fixes | `evaluation` | 0 in three starts | 18.7, 15.4; 16.8, 18.1; 15.9, 15.9 | 451 to 563 |
+| E | 0e40c78b, with column forms that follow from the schema | `evaluation` | 0 in three starts | 21.4, 18.9; 19.0, 18.1; 17.5, 18.9 | 524 to 578 |
+| E | The same | `validation`, newly written | 0 in three starts | 9.2, 10.2; 7.7, 8.7; 7.9, 8.8 | 223 to 282 |
 
-The last two rows alternated. There the memory fix alone completed every run, once only just, and deferred hedges saved about an eighth of the CPU time. Machine B seems to have been slower, and both fixes
+The two rows of machine D alternated. There the memory fix alone completed every run, once only just, and deferred hedges saved about an eighth of the CPU time. Machine B seems to have been slower, and both fixes
 together were not measured on it. No start had more than two bursts, and [margins still grow](bugs/burst-spends-timing-evidence.md#what-remains-open) with each.
+The wider columns of machine E raised the peak memory from about 100 to 111 GB. Their cost in time was not measured on one machine.
 
 ## Availability and accuracy
 
