@@ -371,3 +371,31 @@ def test_a_backup_that_follows_a_loss_wins_over_an_earlier_image(is_hub_later):
     own_state, hub_state = ("rebooted", "lost") if is_hub_later else ("lost", "rebooted")
     copies = recovery.Copies(own_state, 9, 9, hub_state, 9, 2, not is_hub_later, is_hub_later)
     assert recovery.should_adopt(copies) == is_hub_later
+
+
+def test_a_backup_of_an_abandoned_history_needs_no_second_confirmation(harness):
+    backup, hub_backup = harness.owner.copy(), list(harness.receipts)
+    harness.release_partial("abandoned", UNIT)
+    abandoned_backup = harness.owner.copy()
+    harness.restore_hub(hub_backup)
+    harness.restore_hospital(backup)
+    harness.run_session()
+    harness.owner.set_data_owner(*DATA_OWNER)
+    harness.owner.confirm_budget(9 * UNIT)
+    harness.owner.decide(harness.owner.request_id, "approve")
+    harness.release_partial("later", UNIT)
+    check_restore(harness, abandoned_backup)
+    harness.owner.publish_dataset("b")
+    assert [harness.owner.hold(str(index), UNIT) for index in range(9)].count("held") == 8
+
+
+@pytest.mark.parametrize("hub_state", ["confirmed", "rebooted"])
+@pytest.mark.parametrize(
+    ("own_state", "has_own_loss", "expected"),
+    [("lost", False, False), ("lost", True, True), ("confirmed", False, True)],
+)
+def test_only_a_backup_from_before_a_loss_entry_proves_no_rollback_of_the_hub(
+    own_state, hub_state, has_own_loss, expected
+):
+    copies = recovery.Copies(own_state, 9, 9, hub_state, 5, 2, has_own_loss, has_hub_loss=True)
+    assert copies.lacks_receipts() == expected

@@ -53,7 +53,9 @@ class Copies(NamedTuple):
 
     def lacks_receipts(self) -> bool:
         """Tell whether the hub has lost a record that it acknowledged, whatever it says."""
-        return self.common_position < self.receipted_position
+        # An earlier double loss has given up the records of a backup that precedes its LossEntry.
+        is_abandoned = self.own_state == "lost" and self.has_hub_loss and not self.has_own_loss
+        return self.common_position < self.receipted_position and not is_abandoned
 
 
 def is_hub_current(copies: Copies) -> bool:
