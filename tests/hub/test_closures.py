@@ -321,3 +321,15 @@ def test_a_run_keeps_its_deadline_when_every_process_of_the_hub_restarts(network
     assert network.read_run(run).state == "running"
     network.hub.run_for(1)
     assert network.read_run(run).state == "failed"
+
+
+def test_a_waiting_read_names_a_closure_that_was_returned_after_its_run_ended(network):
+    run = network.start_run()
+    network.pass_deadline()
+    first = network.read_run(run)
+    network.restore("before the run")
+    network.sync("ab")
+    network.submit_run(run)
+    network.pass_deadline()
+    network.return_result(first)
+    assert network.read_run(run, wait=True).other_generations == [first.generation]

@@ -1,5 +1,7 @@
 """A new voter raises the number of disks that the hub may lose, so its blobs need more copies."""
 
+import contextlib
+import functools
 import shutil
 from types import SimpleNamespace
 from unittest import mock
@@ -15,7 +17,7 @@ from riverbend.protocol.encoding import encode
 from riverbend.system.configuration import Member
 from riverbend.system.errors import ConflictError, UnavailableError
 from tests.hub import test_blob_faults
-from tests.hub.test_blob_faults import append_chunks
+from tests.hub.test_blob_faults import BLOB_ID, append_chunks
 
 machines = test_blob_faults.machines
 NAMES = ["hub-1", "hub-2", "hub-3", "hub-4"]
@@ -139,3 +141,22 @@ async def test_a_repeated_addition_does_not_wait_for_chunks_since_the_first(mach
     await check_removal(first, first.store, call, listing)
     with pytest.raises(UnavailableError, match="1 blobs have fewer than 3"):
         await check_removal(first, first.store, call, AdditionListing())
+
+
+@pytest.mark.parametrize(
+    ("is_learner", "is_assigned"), [(True, False), (True, True), (False, False)]
+)
+async def test_a_lost_blob_blocks_the_removal_of_a_learner_only_if_it_was_written_to_it(
+    machines, monkeypatch, is_learner, is_assigned
+):
+    await append_chunks(machines, 0, 1, 2)
+    for machine in machines:
+        machine.path.unlink()
+    node, _ = create_node(monkeypatch, has_space=True)
+    node.replica.members = [Member(machines[0].name, "", ""), Member("gone", "", "", is_learner)]
+    node.state.blobs.list_blobs.return_value = [(BLOB_ID, 1, is_assigned)]
+    node._call_maintenance = functools.partial(check_removal, machines[0], machines[0].store)
+    is_blocked = is_assigned or not is_learner
+    refusal = pytest.raises(UnavailableError, match="1 blobs have fewer")
+    with refusal if is_blocked else contextlib.nullcontext():
+        await node.check_copies("gone")

@@ -67,6 +67,7 @@ class FeedPublisher:
         self._opened_runs_sent_at = -math.inf
         self._opened_runs_timer = Timer(self.publish_opened_runs)
         self._ended_runs: list[tuple[EndedRun, list[str]]] = []
+        self._returned_run_ids: list[str] = []
         self._stall_timer = Timer(self.publish_changes)
         self._changed_owners: set[str] = set()
         self._urgent_owners: set[str] = set()
@@ -124,6 +125,8 @@ class FeedPublisher:
                 self._ended_runs.append((EndedRun(run.sequence, run.id, None), others))
             for subscription in self._watchers.pop(run.id, ()):
                 subscription.final_runs.append(run)
+            if run.generation != self._state.generations.current:
+                self._returned_run_ids.append(run.id)
 
     def record_stall(self, run: Run) -> None:
         """Tell the gateways that watch run that it has a provisional result."""
@@ -182,6 +185,7 @@ class FeedPublisher:
             changed_owners=[],
             final_runs=[],
             is_reset=self._is_reset,
+            returned_run_ids=self._returned_run_ids,
         )
         for child, subscription in self._children.items():
             if subscription is None:
@@ -197,12 +201,14 @@ class FeedPublisher:
                 any(changes)
                 or feed.stalled_run_ids
                 or feed.ended_runs
+                or feed.returned_run_ids
                 or now - subscription.sent_at >= _EMPTY_FEED_SECONDS
             ):
                 subscription.sent_at = now
                 child.send(encode(feed))
         self._changed_owners, self._ended_runs, self._is_reset = set(), [], False
         self._urgent_owners.clear()
+        self._returned_run_ids = []
 
     def describe_run(self, run: Run) -> messages.OpenedRun:
         """Return what owners pull of a running run."""

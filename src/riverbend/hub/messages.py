@@ -131,6 +131,8 @@ class Feed(_NodeMessage):
     ended_runs: list[tuple[EndedRun, list[str]]] = []
     # The subscribed owners for which ended_runs has a closure that excludes another owner.
     urgent_owners: list[str] = []
+    # The runs that have got a closure of another generation. An item of final_runs may omit it.
+    returned_run_ids: list[str] = []
 
 
 class AnnounceProgress(_NodeMessage):
@@ -342,6 +344,8 @@ class CheckRemoval(Call[None], frozen=True):
     store_names: list[str]
     # None before a voter's addition, when the count depends on which stores answer.
     copy_count: int | None
+    # None is every blob.
+    blob_ids: set[int] | None = None
 
 
 class CheckStore(Call[None], frozen=True):

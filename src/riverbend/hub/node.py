@@ -302,10 +302,13 @@ class HubNode(Node):
         await self._call_maintenance(messages.CheckStore())
 
     async def check_copies(self, removed_name: str) -> None:
-        """Count the verified copies of each blob."""
-        voters = [member for member in self.replica.members if not member.is_learner]
-        names = [member.name for member in voters if member.name != removed_name]
-        await self._call_maintenance(messages.CheckRemoval(names, len(names) // 2 + 1))
+        """Count the verified copies of each blob, or for a learner of those written to it."""
+        members, blob_ids = self.replica.members, None
+        names = [item.name for item in members if not item.is_learner and item.name != removed_name]
+        if any(item.is_learner and item.name == removed_name for item in members):
+            rows = self.state.blobs.list_blobs(removed_name)
+            blob_ids = {blob_id for blob_id, _, is_assigned in rows if is_assigned}
+        await self._call_maintenance(messages.CheckRemoval(names, len(names) // 2 + 1, blob_ids))
 
     async def _call_maintenance(self, call: calls.Call[None]) -> None:
         if self._maintenance_child is None:

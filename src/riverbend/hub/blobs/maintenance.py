@@ -308,9 +308,9 @@ async def check_removal(
     call: messages.CheckRemoval,
     addition_listing: AdditionListing | None = None,
 ) -> None:
-    """Raise UnavailableError unless every blob is intact on call.copy_count of store_names."""
+    """Raise UnavailableError unless each of call.blob_ids is intact on enough of store_names."""
     listing = await link.call(messages.ListBlobs())
-    sizes = listing.sizes
+    sizes = [item for item in listing.sizes if call.blob_ids is None or item[0] in call.blob_ids]
     if addition_listing and call.copy_count is None:
         sizes = addition_listing.limit_sizes(sizes)
     query = calls.ListMissingBlobs(sizes, listing.erasures)

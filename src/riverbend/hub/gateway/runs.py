@@ -107,6 +107,9 @@ class RunApi:
             is_settled = not run.is_resumed and not run.list_missing_owners()
             self._final_runs[run.id] = run if is_settled else None
             self._end_watch(run.id)
+        for run_id in feed.returned_run_ids:
+            if run_id in self._final_runs:
+                self._final_runs[run_id] = None
 
     def _end_watch(self, run_id: str) -> None:
         self._watched_runs.pop(run_id, None)
