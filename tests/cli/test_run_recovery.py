@@ -1,11 +1,13 @@
 """What a researcher sees of her runs after the hub has lost power or all of its disks."""
 
+import concurrent.futures
 from decimal import Decimal
 
 import pytest
 
 import riverbend
 from riverbend.protocol.owner_calls import GetIntegratedRequest
+from tests.cli.test_interrupted_spending import LOGISTIC
 from tests.console.studies import (
     approve_study,
     fetch_pages,
@@ -114,6 +116,18 @@ def test_resume_submits_a_run_again_that_no_hospital_had_seen(cluster, study):
         assert list_charges(cluster, study) == [[], [], []]
         assert rika.wait_for_result(rika.resume_run(run.id).id).state == "complete"
     assert list_charges(cluster, study) == 3 * [ONE_CHARGE]
+
+
+def test_fit_whose_round_the_hub_has_lost_names_its_fit_id(cluster):
+    request = approve_study(cluster, submit_study(cluster, max_rows_per_patient=1, **LOGISTIC))
+    with cluster.connect("rika") as rika, concurrent.futures.ThreadPoolExecutor() as pool:
+        with stop_groups(cluster, *cluster.hospitals):
+            call = pool.submit(rika.fit_model, request.id, deadline_seconds=300, fit_id="a")
+            wait_until(lambda: rika.asynchronous._own_run_ids)
+            reboot_hub(cluster, is_erased=True)
+        with pytest.raises(riverbend.UnavailableError, match=r"has lost the run.*fit_id='a'"):
+            call.result()
+        assert set(rika.fit_model(request.id, fit_id="a").charges.values()) == {request.epsilon}
 
 
 def test_author_sends_an_undecided_request_again_to_an_erased_hub(cluster):

@@ -63,6 +63,37 @@ def test_reservation_of_a_crashed_client_expires(network, is_restarted):
     assert not reserve_debits(network, other_id, {"later": 1})
 
 
+@pytest.mark.parametrize("is_round_open", [False, True])
+def test_expired_reservation_follows_the_checks_that_have_passed_it(network, is_round_open):
+    other_id, rounds = network.request_id, integrate_model(network)
+    call = ReserveDebits(network.request_id, dict(rounds), DATASETS)
+    call = replace(call, rank=network.call(call).rank)
+    run = start_round(network, *rounds[0], deadline_milliseconds=60_000)
+    if not is_round_open:
+        network.a.claim(run)
+        network.b.claim(run)
+    network.hub.run_for(RESERVATION_LEASE_SECONDS + 1)
+    later_rank = network.call(ReserveDebits(other_id, {"later": 1}, DATASETS)).rank
+    reservation = network.call(call)
+    assert reservation.rank > later_rank
+    assert [item.epsilon_sum for item in reservation.open_debits if not item.is_same_request] == [
+        1,
+        1,
+    ]
+
+
+def test_first_checks_after_a_restart_count_a_reservation_of_the_replayed_log(network):
+    other_id, rounds = network.request_id, integrate_model(network)
+    backup, commands = network.hub.create_backup(), network.hub.replica.commands
+    backup_index = len(commands)
+    reserve_debits(network, network.request_id, dict(rounds))
+    replayed_commands = list(enumerate(commands, 1))[backup_index:]
+    network.hub.restore(backup, begins_epoch=False, replayed_commands=replayed_commands)
+    network.hub.replica.commands[:0] = commands
+    debits = reserve_debits(network, other_id, {"later": 1})
+    assert [item.epsilon_sum for item in debits.values()] == [sum(dict(rounds).values())] * 2
+
+
 @pytest.mark.parametrize("limit", ["total", "same_researcher"])
 def test_runs_past_the_spare_epsilon_of_a_fit_need_a_reservation(network, limit):
     network.submit_request("ab", max_runs=10)

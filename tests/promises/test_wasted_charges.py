@@ -565,3 +565,30 @@ def test_later_plain_run_takes_nothing_that_a_fit_has_reserved(cluster, rika, ow
         finally:
             owner.set_policy(DATASETS[0], researcher_cap="default")
     assert not fit.excluded and result.excluded == {"hospital-01": "researcher_cap"}
+
+
+def test_fit_checks_its_rounds_again_once_its_lease_has_ended(cluster, rika, owner, monkeypatch):
+    request, other = approve_request(cluster, rika, **LOGISTIC), approve_request(cluster, rika)
+    cap = owner.get_spending(DATASETS[0]).by_researcher.get("rika", 0) + Decimal("1.2")
+    owner.set_policy(DATASETS[0], researcher_cap=cap)
+    wait_until(lambda: rika.list_datasets(DATASETS[:1])[0].budget.researcher_cap == cap)
+    wait_for_result = AsyncClient.wait_for_result
+
+    async def end_lease_after_first_round(client, run_id, **options):
+        result = await wait_for_result(client, run_id, **options)
+        if run_id == compute_run_id("rika", request.id, "a/1"):
+            await client.call_hub(ReserveDebits(request.id, {"a/4": 1}, []))
+            assert not (await client.execute_run(other.id, epsilon="0.5")).excluded
+        return result
+
+    async def skip_renewals(*_):
+        await asyncio.Future()
+
+    monkeypatch.setattr(AsyncClient, "wait_for_result", end_lease_after_first_round)
+    monkeypatch.setattr(AsyncClient, "_renew_reservation", skip_renewals)
+    try:
+        fit = rika.fit_model(request.id, fit_id="a")
+    finally:
+        owner.set_policy(DATASETS[0], researcher_cap="default")
+    assert fit.excluded == {"hospital-01": "cannot_finish"}
+    assert get_charge(owner, request) == Decimal("0.125")

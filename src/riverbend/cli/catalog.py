@@ -19,6 +19,7 @@ from riverbend.cli.output import OutputFormat, print_json, print_rows, print_tex
 from riverbend.cli.repetition import advise_idempotency_key, idempotency_key_option
 from riverbend.cli.results import describe_result, print_table_or_csv
 from riverbend.client.catalogs import CatalogSummary
+from riverbend.client.repetition import report_lost_run
 from riverbend.system.errors import InvalidRequestError, RiverbendError
 from riverbend.system.text import parse_assignments
 from riverbend.views.terminal import format_blocks
@@ -105,7 +106,7 @@ def refresh_catalog(
             print_text(
                 f"Run {run.id} has started. If this is interrupted, use `riverbend run wait`."
             )
-            with show_progress("Waiting for the hospitals"):
+            with show_progress("Waiting for the hospitals"), report_lost_run():
                 result = client.wait_for_result(run.id)
             print_text(format_blocks(result.list_remarks()))
     if not result.is_published:

@@ -43,6 +43,7 @@ from riverbend.cli.output import (
 from riverbend.cli.repetition import advise_idempotency_key, idempotency_key_option
 from riverbend.cli.results import print_result
 from riverbend.cli.sql_warnings import print_sql_warnings
+from riverbend.client.repetition import report_lost_run
 from riverbend.model.design import FIT_ID
 from riverbend.protocol.documents import has_unlisted_texts
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES
@@ -175,6 +176,7 @@ def submit_run(
                 run = client.submit_run(
                     *arguments, margin=margin, reuse=reuse, _is_key_new=idempotency_key is None
                 )
+            stack.enter_context(report_lost_run())
         elif run.state == "interrupted":
             with show_progress("Resuming the run"):
                 run = client.resume_run(run.id)

@@ -14,7 +14,7 @@ from riverbend.client.margin_steps import (
     format_step_key,
     is_refinement,
 )
-from riverbend.client.repetition import advise_repetition
+from riverbend.client.repetition import advise_repetition, report_lost_run
 from riverbend.client.researcher import Epsilon, ResearcherClient
 from riverbend.client.result import Result, sum_charges
 from riverbend.model.epsilon import parse_epsilon, to_decimal
@@ -77,7 +77,7 @@ class AccuracyClient(ResearcherClient):
                 _is_key_new=is_key_new,
                 _is_checked=relative_margin is not None,
             )
-            with advise_repetition(argument):
+            with advise_repetition(argument), report_lost_run():
                 return await self.wait_for_result(run.id, on_progress=on_progress)
 
         # _refine_run returns its best result if a later step is refused.

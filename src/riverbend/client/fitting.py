@@ -18,7 +18,7 @@ from riverbend.client.margin_steps import (
     iterate_step_ids,
     list_earlier_legacy_keys,
 )
-from riverbend.client.repetition import advise_repetition
+from riverbend.client.repetition import advise_repetition, report_lost_run
 from riverbend.client.researcher import ResearcherClient, list_publication_ids
 from riverbend.client.result import Result
 from riverbend.client.retries import list_missed_datasets
@@ -36,6 +36,7 @@ from riverbend.protocol.documents import (
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.fits import format_round_key, get_round_number, is_counted_run
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES, GetRunStatus, RunRow
+from riverbend.protocol.reservations import ReserveDebits
 from riverbend.system.errors import ConflictError, InvalidRequestError, NotFoundError
 from riverbend.system.text import quote_value
 
@@ -63,6 +64,14 @@ class _Question(NamedTuple):
         values, expected = map(normalize_parameters, (run.parameters, self.parameters))
         has_values = all(values.get(name) == item for name, item in expected.items())
         return has_values and list(run.datasets) == self.datasets
+
+
+class _FitReservation:
+    """call renews the reservation of a fit's unpaid rounds, and closing stack ends it."""
+
+    def __init__(self) -> None:
+        self.stack = contextlib.AsyncExitStack()
+        self.call: ReserveDebits | None = None
 
 
 class FittingClient(ResearcherClient):
@@ -109,7 +118,9 @@ class FittingClient(ResearcherClient):
         try:
             async with contextlib.AsyncExitStack() as stack:
                 stack.enter_context(advise_repetition(f"fit_id={fit_id!r}"))
-                names, is_reserved = question.datasets, False
+                stack.enter_context(report_lost_run())
+                names, reservation = question.datasets, _FitReservation()
+                await stack.enter_async_context(reservation.stack)
                 if on_progress:
                     on_progress(0, question.round_count)
                 for number in range(1, question.round_count + 1):
@@ -119,14 +130,13 @@ class FittingClient(ResearcherClient):
                     )
                     if not (found := None if _is_id_new else await self._resume_round(step)):
                         arguments = step, deadline_seconds, results, _is_id_new
-                        found = await self._start_round(*arguments, None if is_reserved else stack)
-                        is_reserved = True
+                        found = await self._start_round(*arguments, reservation)
                     run = found
                     results.append(result := await self.wait_for_result(run.id))
                     if on_progress and number < question.round_count:
                         on_progress(number, question.round_count)
                     # A fit that the user has received keeps its contributors.
-                    is_open = is_reserved or was_open or number < question.round_count
+                    is_open = bool(reservation.call) or was_open or number < question.round_count
                     if retry := await self._retry_round(step, result, deadline_seconds, is_open):
                         results.append(await self.wait_for_result(retry.id))
                     owners = list_common_contributors(results)
@@ -338,9 +348,9 @@ class FittingClient(ResearcherClient):
         deadline_seconds: float,
         results: list[Result],
         is_id_new: bool,
-        stack: contextlib.AsyncExitStack | None,
+        reservation: _FitReservation,
     ) -> models.Run:
-        """Submit the round after results. stack gets the reservation of the unpaid rounds."""
+        """Submit the round after results. Without a lease, first check all the unpaid rounds."""
         from riverbend.client.fit import read_rounds
         from riverbend.inference.newton import plan_round
 
@@ -353,13 +363,18 @@ class FittingClient(ResearcherClient):
         values = await asyncio.to_thread(lambda: plan_round(design, read_rounds(results)))
         epsilon = to_decimal(epsilons[0])
         arguments = {**parameters, **values}, datasets, epsilon, deadline_seconds, key
-        if stack:
+        # The hub gives another rank once the lease has expired, as later runs may have passed it.
+        call = reservation.call
+        if not call or (await self.call_hub(call)).rank not in (0, call.rank):
+            await reservation.stack.aclose()
             run = await self._complete_run(self._build_run(request_id, *arguments), arguments[0])
             epsilons_by_key = {
                 format_round_key(parameters[FIT_ID], number): item
                 for number, item in enumerate(epsilons, round_number)
             }
-            budgets, _ = await stack.enter_async_context(self._reserve_debits(run, epsilons_by_key))
+            budgets, _, reservation.call = await reservation.stack.enter_async_context(
+                self._reserve_debits(run, epsilons_by_key)
+            )
             # A hospital that cannot pay for the last round would pay for the others in vain.
             run = replace(run, reuse="never")
             declines = await self._list_declines(run, epsilons, budgets, is_id_new)

@@ -3,7 +3,7 @@
 import contextlib
 from collections.abc import Iterator
 
-from riverbend.system.errors import OverloadedError, UnavailableError
+from riverbend.system.errors import NotFoundError, OverloadedError, UnavailableError
 
 _SAFE_REPETITION = "repeating it is safe"
 
@@ -27,3 +27,12 @@ def advise_repetition(argument: str, *, is_atomic: bool = False) -> Iterator[Non
         if is_atomic and isinstance(error, OverloadedError):
             raise
         raise add_repetition_advice(error, argument) from None
+
+
+@contextlib.contextmanager
+def report_lost_run() -> Iterator[None]:
+    """The block awaits an admitted run, so a NotFoundError means that it needs a new submission."""
+    try:
+        yield
+    except NotFoundError as error:
+        raise UnavailableError(f"a restore of the hub has lost the run ({error})") from None

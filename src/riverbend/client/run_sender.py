@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from riverbend.client.affordability import Decline, RunPricing
+from riverbend.client.repetition import report_lost_run
 from riverbend.client.run_reader import RunReader
 from riverbend.model.design import FIT_ROUND
 from riverbend.model.request_file import (
@@ -161,15 +162,16 @@ class RunSender(RunReader):
         except OverloadedError as error:
             if not needs_reservation(error) or FIT_ROUND in run.parameters:
                 raise
-        async with self._reserve_debits(run, {run.idempotency_key: run.epsilon}) as (_, end_time):
-            return await self._send_run(run, end_time or started_at, is_key_new)
+        reservation = self._reserve_debits(run, {run.idempotency_key: run.epsilon})
+        async with reservation as (_, wait_end_time, _):
+            return await self._send_run(run, wait_end_time or started_at, is_key_new)
 
     async def _send_checked_run(
         self, run: RunDocument, started_at: float, is_key_new: bool, quote: "MarginQuote | None"
     ) -> hub_calls.RunStatus:
         """Raise an error if a hospital would decline a run that the others would pay for."""
         reservation = self._reserve_debits(run, {run.idempotency_key: run.epsilon})
-        async with reservation as (budgets, wait_end_time):
+        async with reservation as (budgets, wait_end_time, _):
             if declines := await self._list_declines(run, [run.epsilon], budgets, is_key_new):
                 if quote and not quote.is_affordable:
                     raise quote.build_error()
@@ -180,11 +182,11 @@ class RunSender(RunReader):
     @contextlib.asynccontextmanager
     async def _reserve_debits(
         self, run: RunDocument, epsilons: dict[str, int]
-    ) -> AsyncIterator[tuple[list[BudgetStatus], float | None]]:
+    ) -> AsyncIterator[tuple[list[BudgetStatus], float | None, ReserveDebits]]:
         """Make later checks count epsilons, by idempotency key: of run and of any later rounds.
 
-        First wait for the earlier runs that could leave too little for them. Yield the budgets, and
-        the monotonic time at which such a wait ended.
+        First wait for the earlier runs that could leave too little for them. Yield the budgets,
+        the monotonic time at which such a wait ended, and the call that renews the reservation.
         """
         call = ReserveDebits(run.request_id, epsilons, list(run.datasets))
         reservation = await self.call_hub(call)
@@ -196,7 +198,7 @@ class RunSender(RunReader):
             reservation, silent_owners, wait_end_time = await self._wait_for_earlier_runs(
                 run, call, reservation
             )
-            call = replace(call, silent_owners=silent_owners)
+            call = replace(call, rank=reservation.rank, silent_owners=silent_owners)
             if is_fit := FIT_ROUND in run.parameters:
                 arguments = await self._load_pricing(run.request_id), reservation
                 amounts = [
@@ -206,7 +208,7 @@ class RunSender(RunReader):
                 call = replace(call, spare_epsilons=EpsilonTotals(*amounts))
             if is_fit or silent_owners:
                 await self.call_hub(call)
-            yield [status.budget for status in reservation.datasets], wait_end_time
+            yield [status.budget for status in reservation.datasets], wait_end_time, call
             needs_release = is_fit
         finally:
             renewal.cancel()
@@ -340,7 +342,8 @@ class RunSender(RunReader):
             is_check=True,
         )
         await self._send_run(check, time.monotonic(), is_key_new=True)
-        excluded = (await self.wait_for_result(check.compute_id())).excluded
+        with report_lost_run():
+            excluded = (await self.wait_for_result(check.compute_id())).excluded
         reasons = {name: excluded.get(documents.get_owner(name), "") for name in datasets}
         known_reasons = (documents.AFFORDABLE, FREE, *_LIMIT_REASONS)
         return {name: reason for name, reason in reasons.items() if reason in known_reasons}

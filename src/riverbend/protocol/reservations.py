@@ -67,7 +67,8 @@ class ReserveDebits(Call[Reservation], frozen=True):
     epsilons: Annotated[dict[Name, Count], msgspec.Meta(min_length=1, max_length=100)]
     # Empty ends the reservation.
     datasets: list[Name]
-    # That of an earlier reply. The hub lacks it after a restore, or once the lease has expired.
+    # That of an earlier reply, which finds the retry of a round. A reservation that has expired,
+    # or that a restore has lost, gets a new rank.
     rank: Count = 0
     # The hospitals that the check has awaited for a whole deadline. The admission excludes them.
     silent_owners: tuple[Name, ...] = ()

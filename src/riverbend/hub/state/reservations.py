@@ -90,9 +90,11 @@ class ReservedRunTable:
                 del rows[run_id]
         items = command.epsilons.items() if datasets else ()
         epsilons = {run_id: item for run_id, item in items if not self._runs.find_entry(run_id)}
-        if epsilons and not known_rows:
+        if not epsilons.keys() <= known_rows.keys():
+            # It is new or has expired, so no check since then has counted it.
             rows |= self._add_later_run(command.researcher, sum(epsilons.values()), datasets)
-        rank = min([*ranks, index])
+            known_rows = {}
+        rank = min((row.rank for row in known_rows.values()), default=index)
         sequences = [row.last_sequence for row in known_rows.values()]
         last_sequence = max(sequences, default=self._runs.last_sequence)
         for run_id, epsilon in epsilons.items():
