@@ -57,6 +57,23 @@ Release 0.4 had three faults outside the wording of its exceptions.
 
 | Case | Today | Did the text of 0.4 cover the rest? |
 |---|---|---|
-| A revocation or removal did not count while only revoked hospitals had returned. | [Fixed](bugs/revocation-lost-with-data-directories.md). The hub's machines keep the list outside their data directories, and the guide renews it before the start. | With the guide's step, nothing remains. Without it, the home directories must be lost or rolled back too. Case 3 named that only for removals, for a revoked admin and for machine images. |
+| A revocation or removal did not count while only revoked hospitals had returned. | [Fixed](bugs/revocation-lost-with-data-directories.md). The hub's machines keep the list outside their data directories, and the guide renews it before the start. | With the guide's step, nothing remains. Nobody takes it after [a rollback to images](bugs/rollback-keeps-revoked-removal.md), which case 3 still covers. Without it, the home directories must be lost or rolled back too. Case 3 named that only for removals, for a revoked admin and for machine images. |
 | A hub with empty disks that only a new hospital had reached took a revoked certificate. | The same fix | The same |
 | The idempotency key of a run that the hub and its hospitals had lost started a new run. | [Refused](bugs/second-partial-after-double-loss.md) if the client saw the admission and has its result directory. Otherwise no disk has a trace of the run, and no fix exists. | Case 2 said that such a run and its debit are lost, and that limits then count only the remaining debits. It did not say that the key then gives a second partial, which follows from that loss. |
+
+## An independent check of release 0.5
+
+The seven exceptions and the changed tests of the hub were checked by an independent model reader, who found all seven arguments sound. Those of 1 and 4 to 7 were only read. Cases 1, 4 and 6 are unchanged since 0.4, and 3, 5 and 7 are narrower.
+Case 2 has two more sentences, on a lost key and on a resumption, which follow from losses that 0.4 listed.
+
+| Finding | Outcome |
+|---|---|
+| Case 2 also covered a client that had deleted its own record of an admission. | [Fixed](bugs/full-disk-deletes-admission.md) |
+| An outcome could change again at a later restore, which case 2 does not allow. | [Fixed](bugs/stale-outcome-reverses-integration.md) |
+| Refusing keys at a hospital that had ever had a double loss was a choice, and not forced. | [Fixed](bugs/old-loss-refuses-fit.md) |
+| Case 3 no longer named a certificate's revocation that a rollback to images loses. | It has those words of 0.4 again, and [two expected failures](bugs/rollback-keeps-revoked-removal.md). |
+| The history checker excused a refused key although a hospital had kept its debit. | It no longer does, and `refuse_lost_key_of_run_whose_debit_is_kept` tests that. |
+
+A random history of real processes had two results that changed after they were read. The hub was restored just after both closed, before one contributor had its verdicts, and that hospital later lost all of its disks.
+Both were then resumed by a profile without a result directory. One had been read only by such a profile. The other was stored by another profile of the same researcher, which did not read it again, and so never returned it.
+The hub and the resuming client had the same disks and messages as if nobody had stored it, so the argument of case 2 covers both: a client's copy protects other clients only once it is returned.

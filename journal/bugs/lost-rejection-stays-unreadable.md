@@ -21,6 +21,9 @@ The hub is lost before any hospital has stored the outcome, usually under a seco
 and `withdrawn` was read. In the other there was none. The remaining disks are equal, and either answer can reverse a final outcome. Showing an outcome only once it is stored would not help, since the veto's only holder is the hospital that is gone.
 The request cannot run in either history. `tests/hub/test_restore_limits.py` has the expected failures.
 
+An independent model tester showed a second case: the hospital that rejected is the one that never returns. Only it has stored the outcome, however old that is. An approver could store it too, but would have to poll for every
+pending request that it has approved, and a hospital that has not decided keeps no copy at all. That was not built.
+
 ## Tests
 
 `tests/hub/test_returned_outcomes.py`, and on real processes `test_a_rejection_is_read_without_the_other_hospital` in `tests/hub/test_erased_hub.py`.

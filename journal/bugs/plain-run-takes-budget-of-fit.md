@@ -10,7 +10,7 @@
 Past either amount it admits only runs with a reservation. The client of a refused plain run then reserves it, waits as a checked run does, and submits it whatever its price.
 The hub needs no price, and the log decides, so no run can slip between the check and the rule.
 
-**Cost.** A fit takes one more commit. A plain run takes two more if it arrives during a fit's check, or after the fit's spare epsilon is used. That amount is up to half too small, and counts free runs too.
+**Cost.** A fit takes one more commit. A plain run takes two more if it arrives during a fit's check, or after the fit's spare epsilon is used. That amount is up to half too small. At first it [counted free runs too](free-runs-queue-behind-fit.md).
 Near a limit, a plain run can wait for a fit. In one trial each, 400 shared runs within 2 s took 2.3 s beside repeated fits and 2.5 s without. With full prices far past the spare epsilon, they took 5.6 s and 2.3 s.
 
 **Rejected.** Pricing each plain admission at the hub reads every open run, which is quadratic in a burst. Reserving every plain run during any fit triples its commits.

@@ -27,11 +27,11 @@ The test is `test_a_returned_run_gets_no_second_partial_from_a_hospital_that_los
 
 A model reviewer of the exceptions noted that the argument below overlooked the client, which knew that it had submitted the key. On real processes, repeating it gave a second debit and partial.
 
-A client now leaves an empty file for each run that the hub has admitted, until it stores the closure, and tells the hub of it at a repetition. If the hub lacks that run after every hospital of the run has synced,
+A client now leaves a file for each run that the hub has admitted, and tells the hub of it at a repetition. If the hub lacks that run after every hospital of the run has synced,
 and one of them has a `LossEntry`, it refuses the key. The test is `test_the_key_of_a_run_that_both_groups_have_lost_starts_no_run` in `tests/hub/test_erased_hub.py`.
 
-The cost is one file creation and deletion for each run. Nothing orders the admission against the `LossEntry` without a clock, so an earlier loss of both copies counts too: after a later restore of the hub, a lost run
-that no hospital had debited then needs a new key, and a fit with such a round a new id. Writing the file before the submission was rejected, since every repetition of a call that never arrived would then be refused at such a hospital.
+The cost is one file for each run. The first version [deleted it](full-disk-deletes-admission.md) with the result, and [counted an earlier loss of both copies too](old-loss-refuses-fit.md).
+Writing the file before the submission was rejected, since every repetition of a call that never arrived would then be refused at such a hospital.
 
 ## What no fix can remove
 

@@ -18,7 +18,7 @@ runs before it need over half of its deadline. In simulation, 300 runs with a de
 **Sudden bursts.** A burst that arrived before five cycles were measured was still admitted whole. Until then, the hospital now reports the time of its last commit and two reports.
 Runs beyond that estimate wait at the hub, and are refused only once the hospital has measured its queue, since they may be free. Each hub machine assumes that the others
 have proposed as many runs as itself. Without that, 70 of 80 simultaneous runs were admitted in simulation, and 31 of them missed their deadline. With it, 31 were admitted, and all were delivered.
-A burst of free runs at such a dataset has no more open runs than the estimate allows. The hospital's other datasets are no longer refused for this queue.
+That [throttled free runs](free-runs-throttled-at-zero-allowance.md). The hospital's other datasets are no longer refused for this queue.
 
 **What remains.** A hospital that becomes over twice as slow as its estimate or measurement misses deadlines. The rate itself cannot be fixed: if a fault may reserve one run, the
 next envelope must await the verdict on the last, so no design passes one run per round trip. Debiting the next run meanwhile would at most double

@@ -2,15 +2,20 @@
 
 import concurrent.futures
 from decimal import Decimal
+from unittest import mock
 
 import pytest
 
 import riverbend
+from riverbend.client.asynchronous import AsyncClient
+from riverbend.client.result_store import ResultStore
+from riverbend.protocol.hub_calls import LOST_KEY_MESSAGE
 from riverbend.protocol.owner_calls import GetIntegratedRequest
 from tests.cli.test_interrupted_spending import LOGISTIC
 from tests.console.studies import (
     approve_study,
     fetch_pages,
+    interrupt_fit,
     interrupt_run,
     reboot_hub,
     run_study,
@@ -106,6 +111,14 @@ def test_damaged_copy_is_replaced_from_the_hub(cluster, study):
         assert path.read_bytes() == content
 
 
+def test_admission_stays_known_once_the_copy_of_a_result_is_lost(cluster, study):
+    run_id = run_study(cluster, study).run.id
+    [path] = cluster.directory.rglob(f"{run_id}.run")
+    path.write_bytes(b"")
+    store = ResultStore(path.parent)
+    assert (store.load_record(run_id), store.load_admission(run_id)) == (None, b"")
+
+
 def test_resume_submits_a_run_again_that_no_hospital_had_seen(cluster, study):
     with cluster.connect("rika") as rika:
         with stop_groups(cluster, *cluster.hospitals):
@@ -128,6 +141,19 @@ def test_fit_whose_round_the_hub_has_lost_names_its_fit_id(cluster):
         with pytest.raises(riverbend.UnavailableError, match=r"has lost the run.*fit_id='a'"):
             call.result()
         assert set(rika.fit_model(request.id, fit_id="a").charges.values()) == {request.epsilon}
+
+
+def test_fit_whose_lost_round_is_refused_gives_way_to_a_new_one(cluster, monkeypatch):
+    request = approve_study(cluster, submit_study(cluster, max_rows_per_patient=1, **LOGISTIC))
+    with cluster.connect("rika") as rika:
+        interrupt_fit(rika, request, 1, fit_id="a")
+        refusal = riverbend.ConflictError(LOST_KEY_MESSAGE)
+        with monkeypatch.context() as patch:
+            patch.setattr(AsyncClient, "submit_run", mock.AsyncMock(side_effect=refusal))
+            with pytest.raises(riverbend.ConflictError, match=r"fit a cannot .* another fit_id"):
+                rika.fit_model(request.id)
+        rika.fit_model(request.id, fit_id="b")
+        assert rika.choose_fit_id(request.id)[1]
 
 
 def test_author_sends_an_undecided_request_again_to_an_erased_hub(cluster):

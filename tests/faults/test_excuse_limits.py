@@ -111,6 +111,22 @@ def refuse_lost_key_without_double_loss(history, is_invalid):
     return add_refused_resumption(history, True, LOST_KEY_MESSAGE)
 
 
+def refuse_lost_key_of_run_whose_debit_is_kept(history, is_invalid):
+    """first has its settled debit and was never restored. second has lost both copies."""
+    history.late_claim = history.refusal = None
+    history.late_ledger.debits = []
+    history.late_ledger.entries[3:] = [
+        model.Loss(position=4, recorded_at=18.8),
+        model.BudgetConfirmation(position=5, remaining=EPSILON),
+    ]
+    for group in ("hub", "second"):
+        add_fault(history, 18.5, "restore_group", group, backup_at=5)
+    for time in (30, 3700):
+        fields = build_request_fields(time, "integrated", "approved", "approved", 1)
+        history.additions.append(model.RequestRead(**fields))
+    return add_refused_resumption(history, is_invalid, LOST_KEY_MESSAGE)
+
+
 def reject_request_without_rejection_of_absent_hospital(history, is_invalid):
     add_fault(history, 20, "restore_group", "hub", backup_at=5)
     if not is_invalid:
@@ -256,6 +272,7 @@ def leave_debit_unresolved_after_sync(history, is_invalid):
         refuse_resumption_of_integrated_request,
         refuse_resumption_below_max_runs,
         refuse_lost_key_without_double_loss,
+        refuse_lost_key_of_run_whose_debit_is_kept,
         reject_request_without_rejection_of_absent_hospital,
         lose_result_with_hospital_that_sent_nothing,
         reverse_reads_after_sync,

@@ -49,6 +49,7 @@ class ScriptedHospital:
         self.requests, self.records = {}, {}
         self.partials = {}
         self._acknowledged_position = self._report_number = self._loss_position = 0
+        self._loss_hash = b""
 
     def call(self, call):
         return self._hub.call(self.credentials, call)
@@ -82,6 +83,7 @@ class ScriptedHospital:
         self._report_number += 1
         version = self.network_records.version
         number, fields["loss_position"] = self._report_number, self._loss_position
+        fields["loss_hash"] = self._loss_hash
         return self.call(
             hub_calls.Report(self.session.number, number, records_version=version, **fields)
         )
@@ -103,7 +105,7 @@ class ScriptedHospital:
             self._send_receipt(len(self.ledger))
 
     def append_loss(self):
-        self._loss_position = len(self.ledger) + 1
+        self._loss_position, self._loss_hash = len(self.ledger) + 1, os.urandom(32)
         self.append_record(None)
 
     def build_endorsement(self, kind, dataset=None):

@@ -296,3 +296,17 @@ def test_a_long_queue_delays_no_check_below_the_limit_of_open_runs(hub):
     assert hub.assess_run(deadline_seconds=0.001, is_check=True) is None
     hub.add_runs(1100)
     assert isinstance(hub.assess_run(is_check=True), OverloadedError)
+
+
+@pytest.mark.parametrize(("answer_count", "is_delayed"), [(4, True), (60, False)])
+def test_answers_that_pass_the_serial_estimate_end_its_delay(monkeypatch, answer_count, is_delayed):
+    set_escrow_allowance(monkeypatch, 0)
+    hub = Hub()
+    hub.add_runs(60)
+    hub.loads["a"] = OwnerLoad(serial_milliseconds=250)
+    assert isinstance(hub.assess_run(), Undecided)
+    hub.answer_runs(answer_count, 0.75)
+    hub.add_runs(150)
+    assert isinstance(hub.assess_run(), Undecided if is_delayed else type(None))
+    hub.now += 10
+    assert isinstance(hub.assess_run(), Undecided)

@@ -199,3 +199,25 @@ def test_a_lost_run_is_admitted_again_unless_one_of_its_hospitals_has_lost_both_
             network.call(call)
     else:
         assert network.call(call).state == "running"
+
+
+@pytest.mark.parametrize("backup_name", ["empty", "before the run"])
+@pytest.mark.parametrize("has_later_loss", [False, True])
+def test_only_a_loss_of_both_copies_after_its_admission_bars_a_lost_run(
+    network, backup_name, has_later_loss
+):
+    network.a.append_loss()
+    run = network.sign_run()
+    loss_digest = network.submit_run(run).loss_digest
+    call = hub_calls.SubmitRun(run, was_admitted=True, loss_digest=loss_digest)
+    network.restore(backup_name)
+    if has_later_loss:
+        # The second LossEntry has the position of the first.
+        network.a.ledger.pop()
+        network.a.append_loss()
+    network.sync("abc")
+    if has_later_loss:
+        with pytest.raises(ConflictError, match="a may have lost its answer"):
+            network.call(call)
+    else:
+        assert network.call(call).state == "running"

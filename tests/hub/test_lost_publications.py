@@ -4,11 +4,18 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from msgspec.structs import replace
 
-from riverbend import UnavailableError
+from riverbend import ConflictError, UnavailableError
+from riverbend.consensus.node import MAX_COMMAND_BYTES
 from riverbend.hub.state.commands import StoreCatalog
 from riverbend.protocol import hub_calls
-from riverbend.protocol.catalogs import CatalogDocument, GetCatalogRun, ListCatalogs, PublishCatalog
-from riverbend.protocol.documents import RunDocument, compute_request_id
+from riverbend.protocol.catalogs import (
+    MAX_CATALOG_COUNT,
+    CatalogDocument,
+    GetCatalogRun,
+    ListCatalogs,
+    PublishCatalog,
+)
+from riverbend.protocol.documents import RequestDocument, RunDocument, compute_request_id
 from riverbend.protocol.encoding import decode, encode
 from tests.hub.harness import build_request
 from tests.hub.histories import get_run_id
@@ -154,3 +161,16 @@ def test_a_served_refresh_stays_served_while_most_hospitals_are_absent(network):
     network.sync("a")
     network.hub.run_for(6)
     assert get_served_number(network) == 2
+
+
+def test_no_new_catalog_is_submitted_past_the_limit_of_publications(network, monkeypatch):
+    signed = publish_run(integrate_catalog(network), 1)
+    assert 2 * MAX_CATALOG_COUNT * len(encode(signed)) < MAX_COMMAND_BYTES
+    monkeypatch.setattr("riverbend.hub.request_api.MAX_CATALOG_COUNT", 1)
+    network.call(hub_calls.SubmitRequest(network.request))
+    request = decode(network.request.payload, RequestDocument)
+    request = replace(request, draft=replace(request.draft, max_runs=4))
+    with pytest.raises(ConflictError, match="1 published catalogs, the limit"):
+        network.call(hub_calls.SubmitRequest(network.rika.sign("request", encode(request))))
+    network.submit_request("ab", max_runs=5)
+    assert network.get_request_state() == "pending"

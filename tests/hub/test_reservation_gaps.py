@@ -1,9 +1,11 @@
 """A fit between two rounds keeps its budget across faults, and against later plain runs."""
 
+from contextlib import nullcontext
+
 import pytest
 from msgspec.structs import replace
 
-from riverbend import ConflictError, OverloadedError
+from riverbend import ConflictError
 from riverbend.client.affordability import RunPricing
 from riverbend.client.run_sender import list_contested_datasets
 from riverbend.owner.state import release
@@ -11,8 +13,15 @@ from riverbend.privacy import pacing
 from riverbend.protocol.budgets import UNITS_PER_SHARE, BudgetStatus, Policy
 from riverbend.protocol.documents import RequestDocument, RunDocument, compute_request_id
 from riverbend.protocol.encoding import decode, encode
-from riverbend.protocol.hub_calls import ResumeRun, SubmitRequest
+from riverbend.protocol.hub_calls import (
+    STALE_ATTEMPT_MESSAGE,
+    RefuseAttempts,
+    ResumeRun,
+    SubmitRequest,
+    SubmitRun,
+)
 from riverbend.protocol.reservations import RESERVATION_LEASE_SECONDS, EpsilonTotals, ReserveDebits
+from tests.hub.harness import build_run
 from tests.hub.test_reservations import (
     DATASETS,
     cause_outage,
@@ -107,12 +116,53 @@ def test_runs_past_the_spare_epsilon_of_a_fit_need_a_reservation(network, limit)
     network.hub.run_for(RESERVATION_LEASE_SECONDS / 4)
     network.call(call)
     network.restart_process()
-    with pytest.raises(OverloadedError, match="an earlier fit"):
+    with pytest.raises(ConflictError, match="an earlier fit") as refusal:
         network.start_run("second")
+    # So the client gets it even after a failed attempt, whose delayed copy stays refused.
+    assert SubmitRun(network.sign_run("second")).is_refusal_final(refusal.value)
     for key in ("first", "checked"):
         network.start_run(key)
     network.call(replace(call, datasets=[]))
-    network.start_run("second")
+    with pytest.raises(ConflictError, match=STALE_ATTEMPT_MESSAGE):
+        network.start_run("second")
+    attempt_id = network.call(RefuseAttempts(other_id, "second")).encode_id()
+    assert (
+        network.call(SubmitRun(network.sign_run("second"), attempt_id=attempt_id)).state
+        == "running"
+    )
+
+
+def start_reusing_run(network, request_id, key, epsilon):
+    run = replace(build_run(request_id, key, epsilon), reuse="allowed")
+    return network.submit_run(network.rika.sign("run", encode(run)), is_key_new=True)
+
+
+def reserve_fit(network, spare_epsilon):
+    """Return the id of another request, of ten runs."""
+    network.submit_request("ab", max_runs=10)
+    other_id, rounds = network.integrate().request_id, integrate_model(network)
+    totals = EpsilonTotals(spare_epsilon, spare_epsilon)
+    network.call(ReserveDebits(network.request_id, dict(rounds), DATASETS, spare_epsilons=totals))
+    return other_id
+
+
+@pytest.mark.parametrize("is_checked", [False, True])
+def test_run_that_may_be_free_waits_for_a_fit_only_if_its_own_epsilon_does_not_fit(
+    network, is_checked
+):
+    other_id = reserve_fit(network, 10 * is_checked)
+    for index in range(5):
+        assert start_reusing_run(network, other_id, f"free-{index}", 10).state == "running"
+    with pytest.raises(ConflictError, match="an earlier fit") if is_checked else nullcontext():
+        start_reusing_run(network, other_id, "large", 11)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="each of them counts alone")
+def test_charged_runs_that_allow_reuse_together_take_nothing_from_a_fit(network):
+    other_id = reserve_fit(network, 10)
+    start_reusing_run(network, other_id, "first", 10)
+    with pytest.raises(ConflictError, match="an earlier fit"):
+        start_reusing_run(network, other_id, "second", 10)
 
 
 def test_interrupted_run_keeps_its_rank_until_its_resumption_ends(network):
@@ -131,7 +181,8 @@ def test_interrupted_run_keeps_its_rank_until_its_resumption_ends(network):
     assert list(reserve_debits(network, other_id, {"later": 1})) == DATASETS[1:]
 
 
-def test_paced_run_waits_if_it_would_lower_the_limit_below_an_earlier_run(network):
+def integrate_paced_request(network):
+    """Return the id and document of a paced request, and a budget with a paced share."""
     request = decode(network.request.payload, RequestDocument)
     request = replace(request, draft=replace(request.draft, paced=True, max_runs=10))
     network.request = network.rika.sign("request", encode(request))
@@ -139,7 +190,33 @@ def test_paced_run_waits_if_it_would_lower_the_limit_below_an_earlier_run(networ
     network.call(SubmitRequest(network.request))
     network.integrate()
     policy = Policy(budget=1000 * UNIT, paced_share=UNITS_PER_SHARE // 2)
-    budget = pacing.create_budget("a/visits", 2027, policy)
+    return request_id, request, pacing.create_budget("a/visits", 2027, policy)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no check knows another's daily cap")
+def test_paced_run_waits_if_it_would_lower_the_daily_cap_below_an_earlier_run(network):
+    request_id, request, budget = integrate_paced_request(network)
+    epsilon = pacing.compute_run_limit(budget) // 2
+    usage = {"paced_today": {"rika": pacing.compute_daily_cap(budget) - epsilon}}
+    budget = replace(budget, cap_usage=usage)
+    network.a.report(budgets=[budget])
+    reserve_debits(network, request_id, {"earlier": epsilon})
+    reservation = network.call(ReserveDebits(request_id, {"later": epsilon}, DATASETS))
+    debits = [replace(item, is_same_researcher=False) for item in reservation.open_debits]
+    own_pricing, other_pricing = (
+        RunPricing(request_id, request, name) for name in ("rika", "omar")
+    )
+    lowered_budget = pacing.add_paced_charge(budget, epsilon)
+    if own_pricing.find_decline(budget, [epsilon]) or not own_pricing.find_decline(
+        lowered_budget, [epsilon]
+    ):
+        pytest.fail("the earlier run must fit only without the later debit")
+    reservation = replace(reservation, open_debits=debits)
+    assert list_contested_datasets(other_pricing, reservation, [epsilon]) == ["a/visits"]
+
+
+def test_paced_run_waits_if_it_would_lower_the_limit_below_an_earlier_run(network):
+    request_id, request, budget = integrate_paced_request(network)
     network.a.report(budgets=[budget])
     run_limit = pacing.compute_run_limit(budget)
     pricing, later_epsilon = RunPricing(request_id, request, "rika"), run_limit * 9 // 10
@@ -165,7 +242,7 @@ def test_run_of_a_pending_request_is_refused_as_such_during_a_fit(network):
     rounds = integrate_model(network)
     reserve_debits(network, network.request_id, dict(rounds))
     network.submit_request("ab", max_runs=10)
-    with pytest.raises(ConflictError):
+    with pytest.raises(ConflictError, match="pending"):
         network.start_run()
 
 
@@ -174,5 +251,5 @@ def test_plain_run_takes_nothing_that_a_single_checked_run_has_reserved(network)
     network.submit_request("ab", max_runs=10)
     network.a.report(budgets=[BudgetStatus("a/visits", 2027, Policy(budget=10**6))])
     reserve_debits(network, network.integrate().request_id, {"checked": 10**6})
-    with pytest.raises(OverloadedError):
+    with pytest.raises(ConflictError, match="an earlier"):
         network.start_run("plain")

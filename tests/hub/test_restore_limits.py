@@ -1,13 +1,20 @@
 """What no hub can know after a loss. journal/recovery-by-signed-records.md has the arguments."""
 
 import contextlib
+from unittest import mock
 
 import pytest
 
-from riverbend import ConflictError, NotFoundError, UnavailableError
+from riverbend import ConflictError, NotFoundError, PermissionDeniedError, UnavailableError
+from riverbend.protocol.catalogs import PublishCatalog
 from tests.hub.test_closures import finish_run
 from tests.hub.test_departures import restore_hub, retire_hospital
-from tests.hub.test_lost_publications import get_served_number, start_refresh
+from tests.hub.test_lost_publications import (
+    get_served_number,
+    integrate_catalog,
+    publish_run,
+    start_refresh,
+)
 from tests.hub.test_network_records import list_requests
 
 
@@ -106,6 +113,17 @@ def test_an_uncommitted_admission_in_an_image_is_not_resumed_past_max_runs(netwo
         network.resume_run(uncommitted_run)
 
 
+@mark_limit("only the hospital that has rejected stores the outcome", UnavailableError)
+def test_a_rejection_is_read_although_the_hospital_that_made_it_is_gone(pending_network):
+    network = pending_network
+    network.a.decide("approve")
+    network.b.decide("reject")
+    network.b.fetch_outcome()
+    restore_hub(network, "pending")
+    retire_hospital(network, "b")
+    assert network.get_request_state() == "rejected"
+
+
 @mark_limit("the absent approver may hold a veto", UnavailableError)
 def test_a_rejection_without_a_stored_outcome_is_read_in_a_network_of_two(pending_network):
     network = pending_network
@@ -126,3 +144,39 @@ def test_a_catalog_is_served_after_a_restore_during_its_refresh(network):
     network.sync("a")
     network.confirm_revocations()
     assert get_served_number(network)
+
+
+@mark_limit("no hospital had stored the closure", ConflictError)
+def test_a_confirmed_catalog_is_served_although_the_hub_has_lost_its_closure(network):
+    backup = integrate_catalog(network).hub.create_backup()
+    with mock.patch.object(network.a, "fetch_closures"):
+        signed = publish_run(network, 1)
+    network.pull_work()
+    network.call(PublishCatalog(signed))
+    network.restore(backup)
+    network.sync("abc")
+    assert get_served_number(network) == 1
+
+
+def roll_back_revocations(network, *names):
+    """Return the hub to images from before a revocation, while every hospital is absent."""
+    network.publish_revocations(*names)
+    network.restore("before the run", "machine image")
+    network.hub.run_for(6)
+
+
+@mark_limit(ABSENT_HOLDER, pytest.fail.Exception)
+def test_a_revocation_survives_a_rollback_although_no_hospital_returns(network):
+    roll_back_revocations(network, "rika")
+    with pytest.raises((PermissionDeniedError, UnavailableError)):
+        network.start_run()
+
+
+@mark_limit("only a known loss makes a removal provisional")
+def test_a_removal_by_a_revoked_admin_is_undone_once_a_rollback_is_shown(network):
+    former = network.issue_credentials("former", "admin", "consortium")
+    roll_back_revocations(network, "former")
+    with contextlib.suppress(UnavailableError):
+        network.set_membership("c", True, former)
+    network.sync("abc")
+    assert network.list_members() == "abc"

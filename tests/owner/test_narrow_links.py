@@ -16,6 +16,7 @@ from riverbend.protocol import uploads
 from riverbend.protocol.closures import PENDING
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.hub_calls import Answer, PullWork, Report
+from riverbend.system.errors import UnavailableError
 from tests.simulation.deployment import Deployment
 from tests.simulation.network_scenario import (
     DATASET,
@@ -161,6 +162,21 @@ def test_an_upload_that_its_gateway_has_lost_is_sent_again(scenario, monkeypatch
     [run_id] = start_large_runs(scenario, 1, transfer_seconds=3, deadline_seconds=30)
     assert scenario.wait_for_answer(run_id) == "delivered" and lost_counts
     assert len(list_sent_keys(scenario)) == 2
+
+
+def test_an_upload_leaves_a_gateway_that_answers_pings_and_refuses_slices(scenario, monkeypatch):
+    add_slice, stores = UploadStore.add_slice, []
+
+    def refuse_at_first_gateway(store, owner, call):
+        if store is not scenario.checker.envelopes._uploads and call.offset > 2 * BYTES_PER_SECOND:
+            stores.append(store)
+        if store in stores[:1]:
+            raise UnavailableError("this machine has no leader")
+        return add_slice(store, owner, call)
+
+    monkeypatch.setattr(UploadStore, "add_slice", refuse_at_first_gateway)
+    [run_id] = start_large_runs(scenario, 1, transfer_seconds=6, deadline_seconds=30)
+    assert scenario.wait_for_answer(run_id) == "delivered" and len(set(stores)) > 1
 
 
 @pytest.mark.parametrize("has_failovers", [False, True])

@@ -35,7 +35,7 @@ from riverbend.protocol.documents import (
 )
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.fits import format_round_key, get_round_number, is_counted_run
-from riverbend.protocol.hub_calls import FINAL_RUN_STATES, GetRunStatus, RunRow
+from riverbend.protocol.hub_calls import FINAL_RUN_STATES, LOST_KEY_MESSAGE, GetRunStatus, RunRow
 from riverbend.protocol.reservations import ReserveDebits
 from riverbend.system.errors import ConflictError, InvalidRequestError, NotFoundError
 from riverbend.system.text import quote_value
@@ -145,6 +145,13 @@ class FittingClient(ResearcherClient):
             fit = await asyncio.to_thread(Fit, results)
         except BaseException as error:
             self._taken_fit_ids.discard((question.request_id, fit_id))
+            if isinstance(error, ConflictError) and str(error).startswith(LOST_KEY_MESSAGE):
+                self._store.delete_open_fit(question.compute_id(), fit_id)
+                raise ConflictError(
+                    f"fit {fit_id} cannot continue, since the hub has lost a round that a hospital "
+                    "may have answered and lost too; a new fit needs another fit_id or --fit-id, "
+                    "and is charged anew"
+                ) from None
             # Only the refusal of the first round shows that nothing was charged.
             if not run and isinstance(error, ConflictError | InvalidRequestError):
                 self._store.delete_open_fit(question.compute_id(), fit_id)

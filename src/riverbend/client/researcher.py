@@ -48,7 +48,6 @@ from riverbend.system.errors import (
     ConflictError,
     InvalidRequestError,
     NotFoundError,
-    OverloadedError,
     PermissionDeniedError,
 )
 from riverbend.system.text import check_prose, quote_value
@@ -372,8 +371,8 @@ class ResearcherClient(RunSender):
                 return await self._send_run(
                     guess, started_at, is_key_new, non_text_names, is_unchecked=True
                 )
-            except (InvalidRequestError, OverloadedError) as error:
-                if isinstance(error, OverloadedError) and not needs_reservation(error):
+            except (InvalidRequestError, ConflictError) as error:
+                if isinstance(error, ConflictError) and not needs_reservation(error):
                     raise
         run = await self._complete_run(run, parameters)
         request = await self.get_request_document(run.request_id)

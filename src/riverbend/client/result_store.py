@@ -1,6 +1,7 @@
 """A researcher's own copies of her final runs, which outlive any loss at the hub."""
 
 import contextlib
+import functools
 import hashlib
 import logging
 import os
@@ -76,18 +77,21 @@ class ResultStore:
     def save_record(self, run_id: str, record: RunRecord) -> None:
         """Store a record with a verified closure. One without partials replaces none."""
         self._save_file(f"{run_id}.run", record, may_replace=bool(record.partials))
-        with contextlib.suppress(OSError):
-            os.unlink(self._directory / f"{run_id}.open")
 
-    def save_admission(self, run_id: str) -> None:
-        """Note in an empty file that the hub has admitted a run, until its record is stored."""
+    def save_admission(self, run_id: str, loss_digest: bytes) -> None:
+        """Note a run's first admission. The file stays, since that of its record can be lost."""
         with contextlib.suppress(OSError):
             self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-            os.close(os.open(self._directory / f"{run_id}.open", os.O_CREAT | os.O_WRONLY, 0o600))
+            opener = functools.partial(os.open, mode=0o600)
+            with open(self._directory / f"{run_id}.open", "xb", opener=opener) as file:
+                file.write(loss_digest)
 
-    def has_admission(self, run_id: str) -> bool:
-        """Return whether save_admission has noted run_id, and save_record has not followed."""
-        return os.path.exists(self._directory / f"{run_id}.open")
+    def load_admission(self, run_id: str) -> bytes | None:
+        """Return the loss_digest of save_admission as far as it was written, or else None."""
+        path = self._directory / f"{run_id}.open"
+        with contextlib.suppress(OSError):
+            return path.read_bytes()[: hashlib.sha256().digest_size]
+        return b"" if os.path.exists(path) else None
 
     def list_ids(self, kind: Literal["request", "run"], prefix: str) -> list[str]:
         """Return the ids of the stored requests or runs that start with a hexadecimal prefix."""

@@ -172,7 +172,10 @@ class RunReader(BaseClient):
             if run_id not in self._own_runs:
                 raise
             submission = hub_calls.SubmitRun(
-                self._own_runs[run_id], omits_partials=True, was_admitted=True
+                self._own_runs[run_id],
+                omits_partials=True,
+                was_admitted=True,
+                loss_digest=self._store.load_admission(run_id) or b"",
             )
             status = await self._submitter.send_submission(submission)
         return await self._show_run(run_id, status)

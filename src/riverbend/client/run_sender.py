@@ -31,7 +31,7 @@ from riverbend.protocol.reservations import (
     Reservation,
     ReserveDebits,
 )
-from riverbend.system.errors import OverloadedError, RiverbendError, UnavailableError
+from riverbend.system.errors import ConflictError, OverloadedError, RiverbendError, UnavailableError
 
 if TYPE_CHECKING:
     from riverbend.client.accuracy_plans import MarginQuote
@@ -104,10 +104,11 @@ def compute_spare_epsilon(
             if not pricing.find_decline(later_budget, epsilons):
                 break
             spare_epsilon //= 2
-    return spare_epsilon
+    # The hub takes 0 for a check that has not finished.
+    return max(spare_epsilon, 1)
 
 
-def needs_reservation(error: OverloadedError) -> bool:
+def needs_reservation(error: RiverbendError) -> bool:
     """Tell whether the hub admits the refused run only after a check against the earlier ones."""
     return str(error) == NEEDS_RESERVATION_MESSAGE
 
@@ -125,6 +126,8 @@ class RunSender(RunReader):
     ) -> hub_calls.RunStatus:
         signed = self.credentials.sign("run", run.encode_for_signature())
         waited_milliseconds = int((time.monotonic() - started_at) * 1000)
+        run_id = run.compute_id()
+        loss_digest = None if is_key_new else self._store.load_admission(run_id)
         call = hub_calls.SubmitRun(
             signed,
             waited_milliseconds,
@@ -132,19 +135,18 @@ class RunSender(RunReader):
             is_key_new=is_key_new,
             omits_partials=True,
             is_unchecked=is_unchecked,
-            was_admitted=not is_key_new and self._was_run_admitted(run.compute_id()),
+            was_admitted=loss_digest is not None
+            or (not is_key_new and run_id in self._own_run_ids),
+            loss_digest=loss_digest or b"",
         )
         status = await self._submitter.send_submission(call)
         if not run.is_check:
-            self._store.save_admission(run.compute_id())
+            self._store.save_admission(run_id, status.loss_digest)
         if len(self._own_runs) >= _MAX_OWN_RUN_COUNT:
             del self._own_runs[next(iter(self._own_runs))]
-        self._own_run_ids.add(run.compute_id())
-        self._own_runs[run.compute_id()] = signed
+        self._own_run_ids.add(run_id)
+        self._own_runs[run_id] = signed
         return status
-
-    def _was_run_admitted(self, run_id: str) -> bool:
-        return run_id in self._own_run_ids or self._store.has_admission(run_id)
 
     async def _is_run_admitted(self, run: RunDocument) -> bool:
         """After False, the hub admits no earlier submission of run, so a refusal is final."""
@@ -159,7 +161,7 @@ class RunSender(RunReader):
         """Send run without a check of its price, but after any fit whose budget it could take."""
         try:
             return await self._send_run(run, started_at, is_key_new)
-        except OverloadedError as error:
+        except ConflictError as error:
             if not needs_reservation(error) or FIT_ROUND in run.parameters:
                 raise
         reservation = self._reserve_debits(run, {run.idempotency_key: run.epsilon})

@@ -67,6 +67,16 @@ class _Measurement:
     largest_backlog: tuple[str, int] = ("", 0)
 
 
+@dataclass(slots=True)
+class _SerialDelay:
+    """A period in which an owner has had more runs than its serial estimate allows."""
+
+    start_time: float
+    # At start_time.
+    answer_count: int
+    last_time: float
+
+
 class Undecided:
     """The run must be assessed again shortly."""
 
@@ -108,6 +118,7 @@ class AdmissionControl:
         self._count_machines = count_machines
         self._is_silent = is_silent
         self._measurements: dict[str, _Measurement] = {}
+        self._serial_delays: dict[str, _SerialDelay] = {}
         self._sample_time = 0.0
         self._backlog_time = -math.inf
         # Proposed but not yet applied admissions.
@@ -207,13 +218,29 @@ class AdmissionControl:
             return None
         # Far more open runs than it has reported are free, of another dataset or not computed yet.
         if (rank := min(rank, 2 * load.serial_run_count)) <= timely_count:
-            return Undecided() if max_rank > _UNTIMED_SERIAL_RUN_COUNT else None
+            rate = self._measure_delayed_rate(owner, load.serial_milliseconds / 1000)
+            answered_count = rate * DEADLINE_SHARE * run.deadline_milliseconds / 1000
+            return (
+                Undecided() if max_rank > max(_UNTIMED_SERIAL_RUN_COUNT, answered_count) else None
+            )
         seconds = rank * load.serial_milliseconds / 1000
         cause = (
             f"{owner} has an escrow_allowance of 0, and needs about {seconds:.0f} s for the runs "
             "before this one"
         )
         return Overload(cause, None, rank - timely_count, 1000 / load.serial_milliseconds)
+
+    def _measure_delayed_rate(self, owner: str, serial_seconds: float) -> float:
+        """Return owner's answers per second since runs began to pass its serial estimate.
+
+        Serial debits alone cannot exceed that estimate, and free runs can.
+        """
+        now, answer_count = self._get_time(), self._state.answer_counts[owner]
+        delay = self._serial_delays.get(owner)
+        if delay is None or now - delay.last_time > _PERIOD_SECONDS:
+            delay = self._serial_delays[owner] = _SerialDelay(now, answer_count, now)
+        delay.last_time = now
+        return (answer_count - delay.answer_count) / (now - delay.start_time + serial_seconds)
 
     def _is_serial(self, owner: str, run: Admission) -> bool:
         """Tell whether the reported escrow window of run's dataset at owner is 0."""

@@ -109,7 +109,8 @@ class GatewayApi:
                 return self._describe_entry(run_id, self._find_entry(run_id))
             if run.phase != Phase.INTERRUPTED:
                 self._feed.watch_run(run, self._subscription)
-            return messages.FoundRun(entry, [], self._silence.is_stalled(run))
+            loss_digest = self._state.owners.loss_digest
+            return messages.FoundRun(entry, [], self._silence.is_stalled(run), loss_digest)
         return messages.FoundRun(entry, self._state.results.list_awaited_owners(run_id))
 
     async def _require_zcdp(self, _caller: Identity, call: messages.RequireZcdp) -> None:

@@ -150,6 +150,8 @@ class FoundRun(msgspec.Struct, array_like=True, gc=False):
     awaited_owners: list[str]
     # True if the run has a partial, and awaits only silent owners.
     is_stalled: bool = False
+    # As in RunStatus.
+    loss_digest: bytes = b""
 
 
 class CheckFeed(Call[None], frozen=True):

@@ -16,7 +16,7 @@ from riverbend.node.service import Service
 from riverbend.node.store import Command
 from riverbend.node.waiters import Waiters
 from riverbend.protocol import hub_calls
-from riverbend.protocol.catalogs import CatalogRow, ListCatalogs
+from riverbend.protocol.catalogs import MAX_CATALOG_COUNT, CatalogRow, ListCatalogs
 from riverbend.protocol.documents import (
     RequestDocument,
     compute_request_id,
@@ -103,6 +103,14 @@ class RequestApi:
 
     async def _submit_request(self, caller: Identity, call: hub_calls.SubmitRequest) -> None:
         await self._prepare_read(caller)
+        state, payload = self._state, call.request.payload
+        is_full = state.store.fetch_value("SELECT count(*) FROM catalogs") >= MAX_CATALOG_COUNT
+        is_refused = is_full and decode(payload, RequestDocument).draft.catalog
+        if is_refused and not state.requests.find_state(compute_request_id(payload)):
+            raise ConflictError(
+                f"the network has {MAX_CATALOG_COUNT:,} published catalogs, the limit; refresh "
+                "one of them, or submit the request without catalog = true"
+            )
         await self._commit_command(commands.AddRequest(call.request, get_unix_milliseconds()))
 
     async def _return_request(self, caller: Identity, call: hub_calls.ReturnRequest) -> None:

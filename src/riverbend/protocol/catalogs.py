@@ -10,6 +10,8 @@ from riverbend.protocol.documents import Document
 from riverbend.protocol.encoding import Count, Name, Signed
 from riverbend.protocol.hub_calls import RunStatus
 
+# Each hospital stores the publications of all catalogs in one command, at about 800 bytes each.
+MAX_CATALOG_COUNT = 10_000
 STALE_CATALOG_MESSAGE = "the catalog has changed since it was listed"
 
 

@@ -121,6 +121,8 @@ class RunStatus(msgspec.Struct, frozen=True, array_like=True):
     missing_owners: list[str] = []
     # True if the run awaits only silent owners, and partials has those accepted so far.
     is_provisional: bool = False
+    # For an unfinished run: a digest of each hospital's last LossEntry, or empty without any.
+    loss_digest: Digest = b""
 
 
 class RunRow(msgspec.Struct, frozen=True, array_like=True):
@@ -285,6 +287,8 @@ class SubmitRun(Call[RunStatus], frozen=True):
     is_unchecked: bool = False
     # Whether the client has seen the hub admit this run before.
     was_admitted: bool = False
+    # The RunStatus.loss_digest of that admission, if the client has it.
+    loss_digest: Digest = b""
 
     def is_refusal_final(self, error: BaseException) -> bool:
         # These follow from the signed bytes or from a final state, or else the log records them.
@@ -600,6 +604,8 @@ class Report(Call[list[Outcome]], frozen=True):
     loss_position: Count = 0
     # With is_complete: the origins of all of the ledger's LossEntry records.
     lost_origins: list[Digest] = []
+    # The hash of the record at loss_position. Another history can have a LossEntry there too.
+    loss_hash: Digest = b""
 
 
 class ReturnedRequest(msgspec.Struct, frozen=True, array_like=True):

@@ -15,7 +15,7 @@ RESERVATION_LEASE_SECONDS = 15.0
 RETRIED_REASONS = ("deadline", "failed", HUB_RESTORED_REASON, "already_answered")
 # In place of AFFORDABLE, the answer to a check whose run would need no new draw.
 FREE = "free"
-# That of the OverloadedError after which a client reserves a plain run.
+# That of the ConflictError after which a client reserves a plain run.
 NEEDS_RESERVATION_MESSAGE = (
     "an earlier fit could need the budget that this run would take; submit the run again once the "
     "fit has ended"

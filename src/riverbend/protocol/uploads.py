@@ -19,7 +19,7 @@ _NONCE = bytes(12)
 
 
 class UploadSlice(Call[Count], frozen=True):
-    """Append data if the gateway has offset bytes of the upload, and return how many it has."""
+    """Store data if the gateway has at least offset bytes, and return how many it has."""
 
     upload_id: Digest
     offset: Count

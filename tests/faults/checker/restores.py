@@ -323,6 +323,7 @@ def _is_key_lost(index, run, call):
         call.message.startswith(LOST_KEY_MESSAGE)
         and run.first_seen_at < call.invoked_at < run.ended_at
         and index.find_run_loss(run) < call.completed_at
+        and not _is_debited(index, run)
         and any(
             loss.started_at < call.completed_at
             for owner in filter(index.has_double_loss, map(get_owner, run.submission.datasets))

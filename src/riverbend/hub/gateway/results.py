@@ -82,7 +82,9 @@ class ResultReader:
                 raise build_loss_error(run_id, owners, found.awaited_owners)
         assert run
         others = [item.generation for item in entry.final if item.generation != run.generation]
-        return self.prepare_status(run, omits_partials, others, preferred_address)
+        return self.prepare_status(
+            run, omits_partials, others, preferred_address, loss_digest=found.loss_digest
+        )
 
     def prepare_status(
         self,
@@ -92,6 +94,7 @@ class ResultReader:
         address: str = "",
         *,
         is_provisional: bool = False,
+        loss_digest: bytes = b"",
     ) -> LargeReply:
         """Return the RunStatus of run, whose partials are read once the connection has room."""
         has_result = run.phase == Phase.FINAL or is_provisional
@@ -117,6 +120,7 @@ class ResultReader:
                 charges=run.charges,
                 missing_owners=run.list_missing_owners() if omits_partials else [],
                 is_provisional=is_provisional,
+                loss_digest=loss_digest,
             )
 
         return LargeReply(len(run.signed) + sum(map(get_item_length, items)), build_status)

@@ -158,6 +158,8 @@ class RunApi:
                 attempt_id=call.attempt_id,
                 is_key_new=call.is_key_new,
                 was_admitted=call.was_admitted,
+                loss_digest=call.loss_digest,
+                allows_reuse=document.allows_reuse(bool(limits.request.draft.shared)),
             )
             if found := await self._admissions.submit_input(
                 admission, False, admission.count_bytes()

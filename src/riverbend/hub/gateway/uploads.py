@@ -24,8 +24,8 @@ class UploadStore:
             raise InvalidRequestError(f"an upload may have at most {_MAX_OWNER_BYTES} bytes")
         uploads = self._uploads[owner]
         content = uploads[call.upload_id] = uploads.pop(call.upload_id, bytearray())
-        if call.offset == len(content):
-            content += call.data
+        if call.offset <= len(content):
+            content += call.data[len(content) - call.offset :]
         byte_count = sum(map(len, uploads.values()))
         while byte_count > _MAX_OWNER_BYTES or len(uploads) > _MAX_OWNER_UPLOAD_COUNT:
             byte_count -= len(uploads.pop(next(iter(uploads))))

@@ -65,6 +65,9 @@ class Admission(_Record, frozen=True):
     # Whether it counts toward max_runs. See protocol/fits.py.
     is_counted: bool = True
     was_admitted: bool = False
+    loss_digest: bytes = b""
+    # Whether a hospital may answer it from stored values, without a charge.
+    allows_reuse: bool = False
 
     def count_bytes(self) -> int:
         """Return an upper bound on the encoded size. The other texts also occur in signed."""

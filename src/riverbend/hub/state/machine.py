@@ -266,7 +266,11 @@ class HubState:
             if admission.attempt_id:
                 attempt = Attempt.from_id(admission.attempt_id)
                 self.attempts.check_attempt(admission.run_id, attempt, generations.current)
-        reserved_rows = self.reservations.check_admission(admission, quota)
+        try:
+            reserved_rows = self.reservations.check_admission(admission, quota)
+        except ConflictError:
+            self.attempts.refuse_attempts(admission.run_id, generations.current)
+            raise
         run = self.verdicts.open_run(admission, quota, generations.current, clock)
         self.reservations.record_admission(run, reserved_rows)
         return RunEntry(run.researcher, admission.fingerprint, [], run)
@@ -421,7 +425,7 @@ class HubState:
         for budget in report.budgets:
             self.owners.set_budget(owner, budget.dataset, budget)
         owner_record = self.owners.records[owner]
-        owner_record.loss_position = report.loss_position
+        self.owners.set_last_loss(owner, report.loss_position, report.loss_hash)
         for record in records:
             self.votes.add_record(record)
             if record.kind == "approval" and 0 < report.loss_position < record.position:

@@ -1,5 +1,6 @@
 """The hospitals of the network, with their sessions, memberships and datasets."""
 
+import hashlib
 import zlib
 from collections.abc import Container
 
@@ -57,6 +58,8 @@ class OwnerRecord(msgspec.Struct, array_like=True):
     admission_version: int = 0
     # Whether it returned the NetworkRecords of a backup or an empty disk, until there is a quorum.
     has_restored_records: bool = False
+    # The last Report.loss_hash.
+    loss_hash: bytes = b""
 
 
 def rank_membership(membership: MembershipDocument) -> tuple[int, bool]:
@@ -79,6 +82,8 @@ class OwnerTable:
         self.unsaved_names: set[str] = set()
         self._unsaved_budgets: dict[str, object] = {}
         self._network_records: NetworkRecords | None = None
+        # Changes with each LossEntry that an owner reports, and is empty until the first.
+        self.loss_digest = self._compute_loss_digest()
         encoded = store.fetch_value("SELECT value FROM settings WHERE name = 'catalog_versions'")
         # By request id: the NetworkRecords.version of a publication until that is durable.
         self.catalog_versions = decode(encoded, dict[str, int]) if encoded else {}
@@ -185,6 +190,24 @@ class OwnerTable:
             record.origins = sorted(new_origins.union(record.origins))
             self.unsaved_names.add(owner)
             self.advance_records_version()
+
+    def set_last_loss(self, owner: str, position: int, record_hash: bytes) -> None:
+        """Store the position and the hash of the last LossEntry that owner has reported."""
+        record = self.records[owner]
+        record.loss_position = position
+        if record.loss_hash != record_hash:
+            record.loss_hash = record_hash
+            self.loss_digest = self._compute_loss_digest()
+
+    def _compute_loss_digest(self) -> bytes:
+        hashes = sorted(record.loss_hash for record in self.records.values() if record.loss_hash)
+        return hashlib.sha256(encode(hashes)).digest() if hashes else b""
+
+    def list_later_losses(self, loss_digest: bytes) -> set[str]:
+        """Return the owners that may have lost both copies since the hub had loss_digest."""
+        is_current = bool(loss_digest) and loss_digest == self.loss_digest
+        positions = self.get_loss_positions().items()
+        return {name for name, item in positions if item == _FUTURE_POSITION or not is_current}
 
     def get_loss_positions(self) -> dict[str, int]:
         """Return the position of the last LossEntry of each owner that has or must append one."""

@@ -20,7 +20,7 @@ from riverbend.protocol.reservations import (
     RETRIED_REASONS,
     EpsilonTotals,
 )
-from riverbend.system.errors import OverloadedError
+from riverbend.system.errors import ConflictError
 
 
 class ReservedRun(msgspec.Struct, frozen=True, array_like=True):
@@ -128,13 +128,21 @@ class ReservedRunTable:
         is_plain &= quota.state == "integrated"
         if not (is_plain and any(row.spare_epsilons for row in self.rows.values())):
             return {}
-        document = decode_document(admission.signed)
-        rows = self._add_later_run(
-            admission.researcher, document.epsilon, frozenset(document.datasets)
-        )
-        if not all(row.has_spare_epsilon() for row in rows.values()):
-            raise OverloadedError(NEEDS_RESERVATION_MESSAGE)
-        return rows
+        document, researcher = decode_document(admission.signed), admission.researcher
+        rows = self._add_later_run(researcher, document.epsilon, frozenset(document.datasets))
+        checked_rows = list(rows.values())
+        if admission.allows_reuse:
+            # Most such runs are free, so each counts alone, and only against a finished check.
+            checked_rows = [
+                replace(row, later_epsilons=EpsilonTotals()).add_later_run(
+                    researcher, document.epsilon
+                )
+                for row in checked_rows
+                if row.spare_epsilons != EpsilonTotals()
+            ]
+        if not all(row.has_spare_epsilon() for row in checked_rows):
+            raise ConflictError(NEEDS_RESERVATION_MESSAGE)
+        return {} if admission.allows_reuse else rows
 
     def record_admission(self, run: Run, changed_rows: dict[str, ReservedRun]) -> None:
         """Exclude the hospitals that the check of run has not covered."""

@@ -49,6 +49,8 @@ class ReceiptBuilder:
         """Return what is new since the last call. may_defer omits a receipt that can wait."""
         loss_position = self._state.ledger.values.get("loss_position", 0)
         report, self.is_awaited = Report(session, number, loss_position=loss_position), False
+        if loss_position:
+            report = replace(report, loss_hash=self._state.ledger.find_record_hash(loss_position))
         if self._state.budgets.year:
             self._add_dataset_changes(report)
         chain = self._state.ledger

@@ -16,6 +16,9 @@ from riverbend.system.retries import retry_while_unavailable
 from riverbend.transport.endpoint import Endpoint
 from riverbend.transport.group import Affinity
 
+# A stall of the link moves one slice to another gateway. A gateway that refuses moves every one.
+_MAX_FAILOVER_COUNT = 2
+
 
 @dataclass
 class _Upload:
@@ -28,14 +31,20 @@ class _Upload:
     ciphertext: bytes = b""
     # How many bytes each gateway has. A link that stalls makes calls move between them.
     offsets: dict[Endpoint, int] = field(default_factory=dict)
+    # The consecutive slices for each gateway that another has answered.
+    failover_counts: dict[Endpoint | None, int] = field(default_factory=dict)
     is_complete: bool = False
     # Set once it is complete or dropped.
     has_ended: asyncio.Event = field(default_factory=asyncio.Event)
 
     def choose_gateway(self) -> tuple[Endpoint | None, int]:
-        """Return the gateway that has the most bytes, if possible a responsive one, and those."""
-        items = self.offsets.items()
-        return max(items, key=lambda item: (item[0].is_responsive, item[1]), default=(None, 0))
+        """Return the gateway that has the most bytes, if possible a serving one, and those."""
+
+        def rank_gateway(item: tuple[Endpoint, int]) -> tuple[bool, bool, int]:
+            is_serving = self.failover_counts.get(item[0], 0) < _MAX_FAILOVER_COUNT
+            return item[0].is_responsive, is_serving, item[1]
+
+        return max(self.offsets.items(), key=rank_gateway, default=(None, 0))
 
 
 class EnvelopeUploader:
@@ -130,7 +139,8 @@ class EnvelopeUploader:
             call, CALL_TIMEOUT_SECONDS, expected_seconds, affinity=affinity
         )
         assert affinity.endpoint
-        upload.offsets[affinity.endpoint] = offset
+        upload.failover_counts[endpoint] = upload.failover_counts.get(endpoint, 0) + 1
+        upload.offsets[affinity.endpoint], upload.failover_counts[affinity.endpoint] = offset, 0
         estimator.record_upload(len(data), link.get_time() - started_at, len(data) == byte_count)
         if offset >= len(upload.ciphertext):
             upload.ciphertext, upload.is_complete = b"", True

@@ -3,6 +3,8 @@
 from collections.abc import Iterator
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from riverbend.node.store import Store
 from riverbend.owner.state.ledger import Ledger
 from riverbend.protocol.documents import compute_request_id
@@ -32,6 +34,17 @@ class KeptRequests:
         query = "SELECT request FROM decided_requests WHERE id = ?"
         encoded = self._store.fetch_value(query, request_id)
         return decode(encoded, ReturnedRequest) if encoded else None
+
+    def clear_outcomes(self) -> None:
+        """Forget the stored outcomes, which may be of votes that the ledger is discarding."""
+        query = (
+            "SELECT id, request FROM decided_requests WHERE instr(request, ?) OR instr(request, ?)"
+        )
+        for request_id, encoded in self._store.execute(
+            query, (b"rejected", b"withdrawn")
+        ).fetchall():
+            row = (encode(replace(decode(encoded, ReturnedRequest), outcome=None)), request_id)
+            self._store.execute("UPDATE decided_requests SET request = ? WHERE id = ?", row)
 
     def list_blocked_ids(self) -> list[str]:
         """Return the requests that are blocked here and not integrated, newest block first."""

@@ -15,6 +15,7 @@ from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.changes import Changes, compute_decision_id
 from riverbend.owner.state.debits import ANY_SENDER, Debits
 from riverbend.owner.state.governance import Governance
+from riverbend.owner.state.kept_requests import KeptRequests
 from riverbend.owner.state.ledger import Ledger, OwnCopyState
 from riverbend.protocol import ledger as entries
 from riverbend.protocol.documents import DecisionDocument
@@ -240,6 +241,7 @@ class Recovery:
         store.set_setting("has_discarded_values", True)
         for dataset in sorted(self._governance.datasets):
             self._governance.retire_snapshot(dataset)
+        KeptRequests(store, self._ledger).clear_outcomes()
         for table in _REBUILT_TABLES:
             store.execute(f"DELETE FROM {table}")
         return self._reload()

@@ -266,7 +266,7 @@ class Generations:
         error = self._find_result_error(admission.owners, advice)
         if error or not admission.was_admitted:
             return error
-        names = self._owners.get_loss_positions().keys() & admission.owners
+        names = self._owners.list_later_losses(admission.loss_digest).intersection(admission.owners)
         if names := names - self._owners.removed_names:
             return ConflictError(
                 f"{LOST_KEY_MESSAGE}, and {min(names)} may have lost its answer to it; nothing was "
