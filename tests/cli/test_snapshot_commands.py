@@ -7,9 +7,11 @@ import pytest
 
 import riverbend
 from riverbend.client.row_loss import check_row_loss
+from riverbend.client.synchronous import Client
 from riverbend.importing.importer import import_files
 from tests.cli.concurrent_imports import import_before_publication
 from tests.data.samples import SCHEMA, format_csv, generate_records
+from tests.deploy.waiting import wait_until
 
 DATASET, OPERATOR = "hospital-01/visits", "hospital-01-operator"
 
@@ -103,3 +105,40 @@ def test_an_import_does_not_shrink_a_concurrent_one(create_cluster, tmp_path):
         import_before_publication(cluster, operator, 1000, tmp_path)
         with pytest.raises(riverbend.InvalidRequestError, match="from 1,000 to 100"):
             operator.publish_dataset(DATASET, first_id)
+
+
+def test_an_interrupted_import_deletes_its_upload(cli, create_cluster, tmp_path, monkeypatch):
+    cluster = create_cluster(hospital_count=1, row_counts=[100])
+    (path := tmp_path / "rows.csv").write_text(format_csv(generate_records(100)))
+    upload_snapshot = Client.upload_snapshot
+
+    def interrupt_upload(*arguments):
+        upload_snapshot(*arguments)
+        raise riverbend.InvalidRequestError("interrupted")
+
+    monkeypatch.setattr(Client, "upload_snapshot", interrupt_upload)
+    profile_path = cluster.get_profile_path(OPERATOR)
+    assert "interrupted" in cli.read_error(3, "dataset", "import", "--profile", profile_path, path)
+    with cluster.connect(OPERATOR) as operator:
+        assert [item.state for item in operator.list_snapshots()] == ["current"] * 3
+        operator.discard_snapshot(operator.list_snapshots()[0].snapshot_id)
+        assert [item.state for item in operator.list_snapshots()] == ["current"] * 3
+
+
+def test_an_import_needs_allow_shrink_if_a_recovery_has_lost_the_row_counts(
+    cli, create_cluster, tmp_path
+):
+    cluster = create_cluster(hospital_count=1, row_counts=[100])
+    (path := tmp_path / "rows.csv").write_text(format_csv(generate_records(10)))
+    cluster.stop(*(names := cluster.get_node_names("hospital-01")))
+    for name in names:
+        shutil.rmtree(cluster.load_node_config(name).data_directory)
+        cluster.start(name)
+    profile_path = cluster.get_profile_path(OPERATOR)
+    for name in names[:2]:
+        cli.run("node", "vouch", name, "--yes", "--profile", profile_path)
+    with cluster.connect(OPERATOR) as operator:
+        wait_until(operator.list_data_owners)
+    command = "dataset", "import", "--profile", profile_path, path, "--schema", "visits"
+    assert "--allow-shrink" in cli.read_error(3, *command)
+    assert cli.read_json(*command, "--allow-shrink")["row_count"] == 10

@@ -182,6 +182,7 @@ class CallGenerator:
             snapshot_calls.GetPublication(DATASET),
             snapshot_calls.GetRowCounts(snapshot_id),
             snapshot_calls.ListSnapshots(),
+            snapshot_calls.DiscardSnapshot(snapshot_id),
             owner_calls.AddDataOwner(nonce, self._credentials["data_owner"].certificate, ()),
             owner_calls.RemoveDataOwner(nonce, "hospital-02-owner-2"),
             owner_calls.WriteSnapshotChunk(snapshot_id, "manifest.json", 0, b"{}"),

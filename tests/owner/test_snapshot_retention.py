@@ -11,7 +11,7 @@ import pytest
 from riverbend.engine.synthetic import create_synthetic_snapshot
 from riverbend.owner import snapshot_api, snapshots
 from riverbend.protocol.owner_calls import WriteSnapshotChunk
-from riverbend.system.errors import UnavailableError
+from riverbend.system.errors import ConflictError, UnavailableError
 from tests.data.samples import SCHEMA
 from tests.owner.state_harness import OwnerHarness
 from tests.owner.test_snapshot_store import create_store
@@ -107,3 +107,22 @@ def test_an_abandoned_upload_is_deleted(harness):
     assert harness.store.list_staged_ids() == ["a" * 64]
     harness.run_pass(701)
     assert not harness.store.list_staged_ids()
+
+
+def test_an_upload_without_space_replaces_only_an_idle_one(harness, monkeypatch):
+    def check_free_space(_directory, _byte_count):
+        if len(harness.store.list_staged_ids()) > 1:
+            raise ConflictError("too little free space")
+
+    def write_chunk(snapshot_id):
+        asyncio.run(harness.store.write_chunk(WriteSnapshotChunk(snapshot_id, "a", 0, b"rows")))
+
+    monkeypatch.setattr(snapshots, "check_free_space", check_free_space)
+    write_chunk(first_id := "a" * 64)
+    with pytest.raises(ConflictError):
+        write_chunk(second_id := "b" * 64)
+    assert harness.store.list_staged_ids() == [first_id]
+    harness.now += 2
+    write_chunk(second_id)
+    assert harness.store.list_staged_ids() == [second_id]
+    assert len(harness.store.list_stored_ids()) == 3

@@ -27,7 +27,12 @@ from riverbend.protocol.documents import get_owner
 from riverbend.protocol.owner_calls import DatasetSchema, GetDatasetSchema
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.configuration import HUB_GROUP
-from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
+from riverbend.system.errors import (
+    InvalidRequestError,
+    PermissionDeniedError,
+    RiverbendError,
+    UnavailableError,
+)
 from riverbend.system.text import parse_assignments
 from riverbend.system.toml_files import find_file
 
@@ -183,8 +188,14 @@ def import_dataset(
                     f"the files have no rows; pass --allow-empty to make {dataset} empty"
                 )
             on_upload = functools.partial(on_progress, "Uploading bytes")
-            client.upload_snapshot(Path(directory, report.snapshot_id), on_upload)
-            previous = _get_schema(client, dataset)
+            try:
+                client.upload_snapshot(Path(directory, report.snapshot_id), on_upload)
+                previous = _get_schema(client, dataset)
+            except BaseException:
+                # Only this process knows the new id, so no publication of it can be pending.
+                with contextlib.suppress(RiverbendError):
+                    client.discard_snapshot(report.snapshot_id)
+                raise
             client.publish_dataset(dataset, report.snapshot_id, budget, allow_shrink=allow_shrink)
             if not previous and not client.get_budget(dataset).limit:
                 report.notes.append(

@@ -22,6 +22,7 @@ from riverbend.model.request_file import check_dataset_name, parse_dataset_names
 from riverbend.protocol import calls, hub_calls, owner_calls
 from riverbend.protocol.calls import Call, Reply
 from riverbend.protocol.snapshot_calls import (
+    DiscardSnapshot,
     GetPublication,
     GetRowCounts,
     ListSnapshots,
@@ -211,6 +212,18 @@ class OperatorClient(BaseClient):
             raise UnavailableError(f"no majority of the {member_count} replicas answers")
         return directory.name
 
+    async def discard_snapshot(self, snapshot_id: str) -> None:
+        """Delete an upload from the replicas that answer. Never call this after publish_dataset."""
+        self._require_role("discard snapshots", "operator")
+
+        async def discard_copy(address: str) -> None:
+            with contextlib.suppress(UnavailableError):
+                call = DiscardSnapshot(snapshot_id)
+                await self._call_node(call, address, self.group, _CHECK_TIMEOUT_SECONDS)
+
+        addresses, _ = await self._list_upload_addresses()
+        await asyncio.gather(*map(discard_copy, addresses))
+
     async def _list_upload_addresses(self) -> tuple[list[str], int]:
         """Return the addresses of the members, which the profile may lack, and their number."""
         self._get_hospital()
@@ -243,6 +256,12 @@ class OperatorClient(BaseClient):
         """Raise InvalidRequestError if a snapshot with table_row_counts would need allow_shrink."""
         publication = await self.call_hospital(GetPublication(dataset))
         if publication:
+            if publication.snapshot_id is None:
+                raise InvalidRequestError(
+                    f"a recovery has lost the row counts of {dataset}, so this import may shrink "
+                    "it; check the export's row count and pass --allow-shrink (in Python, "
+                    "allow_shrink=True)"
+                )
             # Also for equal rows, so that both cases make the same calls.
             current_counts = await self.call_hospital(GetRowCounts(publication.snapshot_id))
             if publication.snapshot_id == snapshot_id:
@@ -290,7 +309,8 @@ class OperatorClient(BaseClient):
         for _ in range(MAX_ATTEMPT_COUNT):
             # The nonce precedes the read, so an import that the read misses invalidates it.
             nonce = await self.call_hospital(owner_calls.StartChange())
-            if not (publication := await self.call_hospital(GetPublication(dataset))):
+            publication = await self.call_hospital(GetPublication(dataset))
+            if not publication or publication.snapshot_id is None:
                 raise NotFoundError(f"{self.group} has no rows of {dataset}; import them")
             if not publication.needs_confirmation:
                 return has_confirmed

@@ -144,6 +144,7 @@ class Client:
     remove_data_owner = _wrap_method(AsyncClient.remove_data_owner)
     upload_snapshot = _wrap_method(AsyncClient.upload_snapshot)
     get_threshold_secret = _wrap_method(AsyncClient.get_threshold_secret)
+    discard_snapshot = _wrap_method(AsyncClient.discard_snapshot)
     check_row_counts = _wrap_method(AsyncClient.check_row_counts)
     publish_dataset = _wrap_method(AsyncClient.publish_dataset)
     confirm_dataset = _wrap_method(AsyncClient.confirm_dataset)

@@ -43,6 +43,7 @@ class SnapshotApi:
         service.register(snapshot_calls.GetPublication, ["operator"], self._get_publication)
         service.register(snapshot_calls.GetRowCounts, ["operator"], self._get_row_counts)
         service.register(snapshot_calls.ListSnapshots, ["operator"], self._list_snapshots)
+        service.register(snapshot_calls.DiscardSnapshot, ["operator"], self._discard_snapshot)
 
     async def delete_replaced_snapshots(self, on_deletion: Callable[[], None]) -> None:
         """Until cancelled, delete each snapshot whose retention has ended."""
@@ -119,12 +120,24 @@ class SnapshotApi:
         )
         return copies + [SnapshotCopy(self._name, key, "incomplete") for key in staged_ids]
 
+    async def _discard_snapshot(
+        self, _caller: Identity, call: snapshot_calls.DiscardSnapshot
+    ) -> None:
+        await self._snapshots.remove_staged_files(call.snapshot_id)
+        await self._replica.read_barrier()
+        governance = self._state.governance
+        current_ids = {entry.snapshot_id for entry in governance.datasets.values()}
+        if call.snapshot_id not in current_ids | governance.list_replaced_snapshots():
+            await self._snapshots.remove_snapshot(call.snapshot_id)
+
     async def _get_publication(
         self, _caller: Identity, call: snapshot_calls.GetPublication
     ) -> Publication | None:
         await self._replica.read_barrier()
         entry = self._state.governance.datasets.get(call.dataset)
-        if entry is None or self._state.governance.needs_import(call.dataset):
+        if self._state.governance.needs_import(call.dataset):
+            return Publication(None, needs_confirmation=False)
+        if entry is None:
             return None
         return Publication(entry.snapshot_id, entry.may_be_misread or entry.may_be_misordered)
 

@@ -42,6 +42,8 @@ from riverbend.transport.endpoint import Endpoint
 
 _logger = logging.getLogger(__name__)
 _CHUNK_TIMEOUT_SECONDS = 30.0
+# An upload that has written nothing for this long yields its space to another.
+_IDLE_UPLOAD_SECONDS = 1.0
 _STAGING_PREFIX = "staging-"
 _SNAPSHOT_ID_PATTERN = "[0-9a-f]" * 64
 # Each recheck reads this much of a snapshot, for damage that changes no file time.
@@ -277,7 +279,14 @@ class SnapshotStore:
 
         self.touch_snapshot(chunk.snapshot_id)
         try:
-            await asyncio.to_thread(write)
+            try:
+                await asyncio.to_thread(write)
+            except ConflictError:
+                # The repetition of an interrupted import has another id, and needs that space.
+                for snapshot_id in set(self.list_staged_ids()) - {chunk.snapshot_id}:
+                    if self.get_age_seconds(snapshot_id) > _IDLE_UPLOAD_SECONDS:
+                        await self.remove_staged_files(snapshot_id)
+                await asyncio.to_thread(write)
         except (ConflictError, OSError) as error:
             await self.remove_staged_files(chunk.snapshot_id)
             if isinstance(error, ConflictError):

@@ -13,19 +13,26 @@ from riverbend.protocol.owner_calls import SnapshotId
 class Publication(msgspec.Struct, frozen=True):
     """A dataset's current snapshot."""
 
-    snapshot_id: str
+    # None if a recovery has lost the publication.
+    snapshot_id: str | None
     # Whether a release before 0.4 imported it, and no operator has published it since.
     needs_confirmation: bool
 
 
 class GetPublication(Call[Publication | None], frozen=True):
-    """Read a dataset's publication, or None if there is none or a recovery has lost it."""
+    """Read a dataset's publication, or None if the hospital has no such dataset."""
 
     dataset: Name
 
 
 class GetRowCounts(Call[dict[str, int] | None], frozen=True):
     """Read a snapshot's row count by table from its publication or a copy, or else None."""
+
+    snapshot_id: SnapshotId
+
+
+class DiscardSnapshot(Call[None], frozen=True):
+    """Delete the receiving replica's copy of an upload that was never submitted for publication."""
 
     snapshot_id: SnapshotId
 
