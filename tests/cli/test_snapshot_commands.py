@@ -1,14 +1,18 @@
 """The guard against a shrinking import, and the list of each replica's snapshots."""
 
+import asyncio
 import datetime
 import shutil
+from unittest import mock
 
 import pytest
 
 import riverbend
+from riverbend.client.operator import OperatorClient
 from riverbend.client.row_loss import check_row_loss
 from riverbend.client.synchronous import Client
 from riverbend.importing.importer import import_files
+from riverbend.protocol.snapshot_calls import Publication
 from tests.cli.concurrent_imports import import_before_publication
 from tests.data.samples import SCHEMA, format_csv, generate_records
 from tests.deploy.waiting import wait_until
@@ -105,6 +109,13 @@ def test_an_import_does_not_shrink_a_concurrent_one(create_cluster, tmp_path):
         import_before_publication(cluster, operator, 1000, tmp_path)
         with pytest.raises(riverbend.InvalidRequestError, match="from 1,000 to 100"):
             operator.publish_dataset(DATASET, first_id)
+
+
+def test_an_import_needs_allow_shrink_if_the_current_row_counts_are_unknown():
+    operator = mock.AsyncMock()
+    operator.call_hospital.side_effect = [Publication("a" * 64, needs_confirmation=False), None]
+    with pytest.raises(riverbend.InvalidRequestError, match="--allow-shrink"):
+        asyncio.run(OperatorClient.check_row_counts(operator, DATASET, {"visits": 150}))
 
 
 def test_an_interrupted_import_deletes_its_upload(cli, create_cluster, tmp_path, monkeypatch):

@@ -73,7 +73,7 @@ class OldNetwork:
             self.cluster.wait_until_reachable(f"{hospital}-1")
             wait_until(lambda: "could not bring back" in str(operator.get_group_status()))
             snapshot_id = self.cluster.get_snapshot_path(hospital).name
-            operator.publish_dataset(f"{hospital}/visits", snapshot_id)
+            operator.publish_dataset(f"{hospital}/visits", snapshot_id, allow_shrink=True)
 
     def restore_group(self, group, backup_directory=None):
         """Stop a group, and replace its consensus files by backups or by nothing."""
