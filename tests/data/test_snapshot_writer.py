@@ -13,6 +13,7 @@ from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.writer import create_staging_directory, write_snapshot
 from riverbend.system.errors import InvalidRequestError
 from tests.data.samples import SCHEMA, generate_table, list_histories, read_snapshot, write_schema
+from tests.engine.earlier_forms import write_earlier_forms
 
 TABLE = generate_table(6_000)
 
@@ -194,6 +195,7 @@ def test_patients_of_one_size_and_cohort_are_adjacent(tmp_path):
     assert np.count_nonzero(np.diff(codes)) == 2
 
 
+@write_earlier_forms()
 def test_trees_do_not_depend_on_the_size_of_chunks(tmp_path, monkeypatch):
     expected_id = write_snapshot(TABLE.to_batches(), SCHEMA, tmp_path)
     monkeypatch.setattr("riverbend.storage.trees._CHUNK_ROW_COUNT", 333)

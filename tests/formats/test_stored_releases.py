@@ -72,10 +72,11 @@ def test_the_stored_snapshot_has_every_form_of_array_and_verifies(directory):
     snapshot = open_snapshot(next(directory.rglob(MANIFEST_NAME)).parent)
     (segment,) = snapshot.manifest.segments
     # Bit planes and a projection's bitmaps of patients end with a number.
-    suffixes = ["#0", "/rows", "/patients#0", ".month#leaves", VALIDITY_SUFFIX]
-    # Importer version 5 is that of release 0.5, which writes no narrow array.
-    suffixes += NARROW_SUFFIXES if snapshot.manifest.importer_version < 5 else ()
-    for suffix in [*suffixes, *SPARSE_SUFFIXES, *TREE_SUFFIXES]:
+    suffixes = ["#0", "/rows", "/patients#0", VALIDITY_SUFFIX]
+    # Importer version 5 is that of release 0.5, which writes no narrow array and no tree.
+    if snapshot.manifest.importer_version < 5:
+        suffixes += [*NARROW_SUFFIXES, *TREE_SUFFIXES, ".month#leaves"]
+    for suffix in [*suffixes, *SPARSE_SUFFIXES]:
         assert any(name.endswith(suffix) for name in segment.arrays), suffix
     snapshot.verify()
 

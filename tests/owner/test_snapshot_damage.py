@@ -69,19 +69,17 @@ def test_damage_that_leaves_size_and_times_unchanged_is_repaired(cluster, execut
     leader = cluster.find_leader(HOSPITAL).name
     path = get_segment_path(cluster, leader)
     arrays = open_snapshot(path.parent).segments[0].description.arrays
-    offsets = [arrays[name].byte_offset for name in ("age", "age#tree")]
+    offset = arrays["age"].byte_offset
     record_path = cluster.load_node_config(leader).verification_directory / path.parent.name
     with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
         # Only the first write to a mapped page changes the file's times.
-        for offset in offsets:
-            mapping[offset : offset + 4096] = mapping[offset : offset + 4096]
+        mapping[offset : offset + 4096] = mapping[offset : offset + 4096]
         expected = execute_runs()
         change_time = b"%d" % path.stat().st_ctime_ns
         wait_until(lambda: record_path.exists() and change_time in record_path.read_bytes())
         if not is_loaded:
             cluster.stop(leader, force=True)
-        for offset in offsets:
-            mapping[offset : offset + 4096] = bytes(4096)
+        mapping[offset : offset + 4096] = bytes(4096)
     if not is_loaded:
         cluster.start(leader)
     assert execute_runs() == expected and {state for state, _ in expected} == {"complete"}

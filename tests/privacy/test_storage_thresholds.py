@@ -4,11 +4,12 @@ import pyarrow as pa
 import pytest
 
 from riverbend.engine.synthetic import generate_batches
-from riverbend.model.schema import Column, Schema
+from riverbend.model.schema import Column, Index, Schema
 from riverbend.protocol.schema import load_default_schema
 from riverbend.storage import thresholds
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.writer import write_snapshot
+from tests.engine.earlier_forms import write_earlier_forms
 from tests.privacy.test_uncovered_channels import mark_uncovered
 
 SCHEMA = load_default_schema()
@@ -77,3 +78,43 @@ def test_one_patient_never_adds_a_segment(tmp_path):
         write_column(tmp_path, column, [0] * count, segment_row_count=100) for count in (100, 101)
     )
     assert len(first.segments) == len(second.segments)
+
+
+@pytest.mark.parametrize("is_nullable", [False, True])
+def test_one_outlier_changes_the_length_of_no_array(tmp_path, is_nullable):
+    column = Column("value", "integer", nullable=is_nullable, minimum=0, maximum=300)
+    first, second = (
+        write_column(tmp_path, column, [*range(80, 200), last]).manifest.segments[0].arrays
+        for last in (100, 300)
+    )
+    assert all(array.length == second[name].length for name, array in first.items())
+
+
+@mark_uncovered("only the largest partitions have a bitmap of patients")
+@pytest.mark.parametrize(
+    "values",
+    [[*range(32)] * 40 + [*range(32), 32] + [32] * 40, [0] * 1230 + [32] * 19],
+    ids=["tie", "minimum size"],
+)
+def test_one_patient_does_not_change_the_arrays_of_an_index(tmp_path, values):
+    column = Column("value", "integer", nullable=False, minimum=0, maximum=99)
+    # Each patient has two rows, so that 33 partitions can all exceed the minimum size.
+    columns = Column("id", "identifier", nullable=False), column
+    schema = Schema("visits", "id", columns, indexes=(Index("value"),))
+
+    def list_array_names(rows):
+        batch = pa.record_batch({"id": [index // 2 for index in range(len(rows))], "value": rows})
+        snapshot = open_snapshot(tmp_path / write_snapshot([batch], schema, tmp_path))
+        return set(snapshot.manifest.segments[0].arrays)
+
+    assert list_array_names(values) == list_array_names([*values, 32])
+
+
+@mark_uncovered("an earlier snapshot keeps its forms until a new import")
+def test_one_patient_does_not_change_the_arrays_of_an_earlier_snapshot(tmp_path):
+    column = Column("value", "integer", nullable=False, minimum=0, maximum=200)
+    values = [0] * 100 + [*range(1, 100)]
+    with write_earlier_forms():
+        assert describe_form(tmp_path, column, values) == describe_form(
+            tmp_path, column, [*values, 7]
+        )

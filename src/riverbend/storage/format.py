@@ -35,7 +35,7 @@ Those releases also stored it at half of its width, if the range of nearly all i
     NAME#outlier_indexes  32 bits, ascending: the rows whose code is outside that range
     NAME#outlier_codes    16 to 64 bits: their codes. Before version 4, there are no outliers.
 
-A column can also have a wavelet tree, whose arrays storage/trees.py lists.
+An earlier column can also have a wavelet tree, whose arrays storage/trees.py lists.
 
 A projection copies rows, ordered by (partition, row number). For the projection on column P:
 

@@ -17,8 +17,6 @@ from riverbend.storage.encoding import PatientBlock, TableBlock
 from riverbend.storage.format import (
     ARRAY_ALIGNMENT,
     FILE_PADDING,
-    LEAVES_SUFFIX,
-    MONTH_SUFFIX,
     PATIENT_NUMBERS_NAME,
     PATIENTS_NAME,
     Projection,
@@ -27,7 +25,7 @@ from riverbend.storage.format import (
 )
 from riverbend.storage.layout import Layout
 from riverbend.storage.sorting import mark_changes, sort_rows
-from riverbend.storage.trees import build_tree, compute_ranks, find_coarse_leaves
+from riverbend.storage.trees import compute_ranks
 from riverbend.system.threads import ThreadPool
 
 # A projection's largest partitions get a bitmap of their patients, if they have this many entries
@@ -152,19 +150,7 @@ class _TableBuilder:
         self.codes.clear()
 
     def _build_column(self, name: str) -> dict[str, Array]:
-        stored, codes = self._layout.columns[name], self.codes[name]
-        column_type = self._layout.schema.get_column(name.removesuffix(MONTH_SUFFIX)).type
-        arrays = build_column_arrays(stored, codes)
-        # Text is rarely tested for a range.
-        if len(codes) and not (
-            column_type in ("text", "identifier")
-            or name.endswith(MONTH_SUFFIX)
-            or stored.plane_count
-            or codes.itemsize > 2
-        ):
-            arrays |= build_tree(codes)
-            if (months := self.codes.get(name + MONTH_SUFFIX)) is not None:
-                arrays[MONTH_SUFFIX + LEAVES_SUFFIX] = find_coarse_leaves(codes, months)
+        arrays = build_column_arrays(self._layout.columns[name], self.codes[name])
         return {name + suffix: values for suffix, values in arrays.items()}
 
     def _copy_column(self, projection: Projection, name: str, rows: Array) -> dict[str, Array]:

@@ -1,5 +1,6 @@
-"""Builds wavelet trees, with which a range test reads about two bits per row.
+"""Builds the wavelet trees that releases up to 0.4 stored, in order to verify them.
 
+A search skips the codes that no row has, so its time can show one patient's value.
 The leaves are the codes that occur in a segment's column. A node splits its leaves into two ranges
 with about equal row counts, and has one bit for each of its rows, in row order, that is set if the
 row belongs to the upper range. A test descends only into the nodes that contain an end of its

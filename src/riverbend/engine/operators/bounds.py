@@ -102,7 +102,7 @@ def count_matching_patients(rows: Rows, test: Predicate, sources: Sequence[Opera
 
 
 def _is_costly(origin: Rows, column: Operand) -> bool:
-    """Return whether a stored column has no wavelet tree, or has to be unpacked."""
+    """Return whether a stored column has over 16 bits, or has to be unpacked."""
     return column.encoding.bit_width > 16 or not origin.is_read_in_place(column)
 
 
