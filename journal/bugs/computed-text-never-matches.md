@@ -19,6 +19,9 @@ Both rules now take a value's texts from the operator that defines it.
 | `($s = 'ed' OR type = 'a') AND ($s = 'ip' OR type = 'b')`, and `$s IN (...)` in two branches of a union | An operand without a column was dropped from its `OR`, or became a subject. | It makes the `OR` undecidable. |
 | `first_label = $s OR second_label = $s`, and a warning for `$s = 'all' OR label = $s` | Each label was judged alone. | The rule above, on all uses of the parameter. It replaced an exception for unions. |
 
+**Further spellings.** That tester was still charged for a misspelled label in `sum(CASE WHEN ... THEN 1 ELSE 0 END)`, in a cast, in a named flag, and for `NOT (x IN (..., NULL))`. The check now reads the condition without which an
+aggregate's argument is 0 or NULL, and the definition of a flag. A test that only excludes rows, such as `label <> 'Old'`, stays accepted, like that of an impossible stored value.
+
 **Cost.** An approved request of an earlier release with such a condition is refused before its run. A misspelled value of a parameter that is compared with a label inside an `OR` is accepted.
 
 **Tests.** `tests/query/test_exclusive_texts.py`, and `test_a_parameter_must_match_a_text_that_the_sql_writes` in `tests/query/test_unmatched_conditions.py`.

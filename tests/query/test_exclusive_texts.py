@@ -14,6 +14,11 @@ PLACEMENTS = [
     "SELECT count(*) FROM {} WHERE {}",
     "SELECT count_if({1}), count(*) FROM {0}",
     "SELECT count_if(x) FROM (SELECT bool_or({1}) AS x FROM {0} GROUP BY patient_id)",
+    "SELECT sum(CASE WHEN {1} THEN 1 ELSE 0 END), count(*) FROM {0}",
+    "SELECT count(DISTINCT CASE WHEN {1} THEN patient_id END) FROM {0}",
+    "SELECT count(CASE WHEN {1} THEN 1 END) FROM {0}",
+    "SELECT sum(x) FROM (SELECT max(({1})::INT) AS x FROM {0} GROUP BY patient_id)",
+    "SELECT count(*) FROM (SELECT {1} AS is_selected FROM {0}) WHERE is_selected",
 ]
 
 
@@ -36,6 +41,7 @@ def check_sql(sql):
         "(code LIKE 'E10%' OR code LIKE 'E11%') AND code IN ('I10', 'I11.0')",
         "sex = 'F' AND sex = 'M'",
         "code NOT IN ('I10', NULL)",
+        "NOT (code IN ('I10', NULL))",
     ],
 )
 def test_a_condition_that_no_text_passes_is_refused(template, condition):

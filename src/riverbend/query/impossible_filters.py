@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator
 
 from sqlglot import exp
 
-from riverbend.model.expressions import BOOLEAN, Expression, Operation, get_column_names
+from riverbend.model.expressions import BOOLEAN, Constant, Expression, Operation, get_column_names
 from riverbend.model.relations import Filter, Group, Join, Relation, get_inputs
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import Statistic
@@ -45,11 +45,12 @@ def _refuse_null_comparisons(root: exp.Expr) -> None:
             raise RefusalError(
                 "a comparison with NULL is never true; write IS NULL or IS NOT NULL", node
             )
-    for test in root.find_all(exp.In):
-        if isinstance(test.parent, exp.Not) and exp.null() in test.expressions:
+    for negation in root.find_all(exp.Not):
+        test = unwrap_parentheses(negation.this)
+        if isinstance(test, exp.In) and exp.null() in test.expressions:
             raise RefusalError(
                 "NOT IN a list with NULL is never true; remove the NULL, which it excludes anyway",
-                test.parent,
+                negation,
             )
 
 
@@ -74,11 +75,22 @@ def _list_required_relations(root: Relation) -> list[Relation]:
 def _list_counted(
     aggregation: Aggregation, relations: Iterable[Relation]
 ) -> list[tuple[Expression, Relation]]:
-    """Return each aggregate's FILTER and Boolean argument, with the rows that it tests."""
+    """Return each condition under which an aggregate counts a row, with the rows that it tests."""
     tests = [(sample.condition, aggregation.input) for sample in aggregation.samples]
+    tests += ((item.value, aggregation.input) for item in aggregation.contributions)
     for group in (node for node in relations if isinstance(node, Group)):
         tests += ((t, group.input) for a in group.aggregates for t in (a.condition, a.argument))
-    return [(test, rows) for test, rows in tests if test and test.type == BOOLEAN]
+    return [(test, rows) for value, rows in tests if (test := _find_condition(value))]
+
+
+def _find_condition(value: Expression | None) -> Expression | None:
+    """Return the condition without which value is FALSE, 0 or NULL."""
+    match value:
+        case Operation("cast", (source,)) | Operation("not", (Operation("is_null", (source,)),)):
+            return _find_condition(source)
+        case Operation("case", (condition, _, Constant(None | 0))):
+            return condition
+    return value if value and value.type == BOOLEAN else None
 
 
 def _list_impossible_filters(compilation: Compilation) -> Iterator[RefusalError]:

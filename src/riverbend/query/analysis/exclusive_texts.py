@@ -6,8 +6,8 @@ The subject may be computed, as a label of a CASE or the text of a date is.
 import contextlib
 from collections.abc import Iterable, Iterator
 
-from riverbend.model.expressions import TEXT, Constant, Expression, get_column_names
-from riverbend.model.relations import Relation
+from riverbend.model.expressions import TEXT, Column, Constant, Expression, get_column_names
+from riverbend.model.relations import Project, Relation, walk_relation
 from riverbend.query.analysis.automata import (
     Automaton,
     StepCounter,
@@ -18,6 +18,7 @@ from riverbend.query.analysis.automata import (
     unite_automata,
 )
 from riverbend.query.analysis.inference import DomainInference
+from riverbend.query.analysis.key_neighbors import resolve_column
 from riverbend.query.analysis.key_texts import KeyTexts
 from riverbend.query.analysis.text_languages import build_test_automaton
 from riverbend.query.analysis.unmatched_texts import TextTest, list_node_tests
@@ -36,7 +37,7 @@ def list_exclusive_texts(
     """Describe each subject for which no row passes all conditions, each over its relation."""
     subjects: dict[Expression, tuple[Relation, list[list[TextTest]]]] = {}
     for condition, relation in conditions:
-        for conjunct in split_connective("and", condition):
+        for conjunct in _list_conjuncts(condition, relation):
             if tests := _list_alternatives(conjunct):
                 subjects.setdefault(tests[0].subject, (relation, []))[1].append(tests)
     for subject, (relation, conjuncts) in subjects.items():
@@ -49,6 +50,16 @@ def list_exclusive_texts(
                 description = " and also ".join(map(_describe_tests, conjuncts))
                 labels = _join_texts(texts.labels, ", ") if len(conjuncts) == 1 else ""
                 yield description + (f"; its labels are {labels}" if labels else "")
+
+
+def _list_conjuncts(condition: Expression, relation: Relation) -> list[Expression]:
+    """Return the conjuncts of condition, with those of its definition in place of a named flag."""
+    conjuncts = split_connective("and", condition)
+    has_flag = any(isinstance(item, Column) for item in conjuncts)
+    projections = (n for n in walk_relation(relation) if isinstance(n, Project)) if has_flag else ()
+    flags: dict[Expression, Expression] = {item.output: item.expression for node in projections for item in node.definitions}
+    resolved = (resolve_column(item, flags) for item in conjuncts)
+    return [part for item in resolved for part in split_connective("and", item)]
 
 
 def _list_alternatives(conjunct: Expression) -> list[TextTest]:
