@@ -61,3 +61,5 @@ enclosure. Intervals never use the assumption, so they hold on any data, and can
 
 **Approved requests.** A running product changes its answer, so such a request of version 3 needs a revision. A plain proportion only keeps
 noise that is out of range, so `has_same_release` accepts an approved release without `column_ranges`.
+
+An independent model reader checked the argument that a survival estimate of at most 1 cannot be unbiased, and found it sound.

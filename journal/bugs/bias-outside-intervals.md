@@ -7,8 +7,8 @@ The report's other parts are fixed: [noised filters](noised-order-intervals.md) 
 
 **Cause.** An interval covers the noise-free value of what hospitals release, which is the total after the limits.
 
-**Why no fix exists.** Let D have 1,000 patients with one row each, and let D' differ only in that one of them has
-100,000 rows, which import admits. That is one removal and one addition. So under any release with epsilon 0.1, no
+**Why no fix exists** (checked by an independent model reader). Let D have 1,000 patients with one row each, and let D' differ only in that one of them has
+100,000 rows, which a schema without `patient_row_limit` admits. The default limit of 16,384 gives the same conclusion. That is one removal and one addition. So under any release with epsilon 0.1, no
 outcome is more than e^0.2 = 1.22 times as likely for D as for D'. If 95% of results for D' state a bias or reach
 100,999, then at least 1 - 0.05 x 1.22 = 93.9% of those for D do, whose true total is 1,000. Every count of rows would be
 called biased, or have an interval 100,000 wide for each patient whom noise can hide. Privacy comes before that, and no

@@ -33,3 +33,5 @@ Recovery also takes time that padding does not cover.
 **Cost.** One more noise sample and 8 bytes per partial, in value format 2. The depth limit [spares earlier requests](limits-stop-approved-requests.md).
 
 **Tests.** `tests/engine/test_error_recovery.py` and `tests/privacy/test_omissions.py`.
+
+An independent model reader checked the argument for what remains, and found it sound.

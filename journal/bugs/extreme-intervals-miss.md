@@ -33,3 +33,5 @@ deviation is 145 and the least bias 20.8. For d = 1 the least deviation is 191, 
 The argument does not show that the plain maximum, whose bias is 85, is the best.
 
 **Tests.** `tests/aggregator/test_extreme_values.py`, which has an expected failure for the bias.
+
+An independent model reader checked the argument for what remains, and found it sound.

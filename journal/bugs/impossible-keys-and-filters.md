@@ -26,3 +26,5 @@ knows that no whole number or date lies between adjacent ones. It had also refus
 the rows that a join excludes, and refuses equal ends only in a range that every row must meet.
 
 **Tests.** `tests/query/test_unmatched_keys.py`, `tests/query/test_sql_ambiguities.py` and `tests/cli/test_empty_ranges.py`.
+
+An independent model reader checked the argument for what remains, and found it sound.

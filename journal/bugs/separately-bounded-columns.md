@@ -29,7 +29,7 @@ since it refuses documented SQL, and both choices are the columns of the table a
    and 0.1. Let S be the results that give a quotient below 0.5, give none, or have a notice. A right result for D' is in S, and one for D is not. With Laplace noise, differential privacy gives P(S | D) >= P(S | D') / exp(2 epsilon).
    At epsilon 0.1, a release that is right for D' in 95% of the runs is wrong, withheld or called biased for D in 77%. A refusal of the SQL is in S for both.
 
-The first argument covers many affected patients, for whom the result has its notice and a larger bound is the remedy. The second shows that no other mechanism removes the bias either. A bound of
+The first argument covers many affected patients, for whom the result has its notice and a larger bound is the remedy. The second shows that no other mechanism removes the bias on all data. An independent model reader checked both, and derived at least 85% for Gaussian noise from Pinsker's inequality. A bound of
 `patient_row_limit` is unbiased, and pays with noise that hides both quotients. Independent model testers gave and confirmed an earlier form of the first argument.
 
 **Wrong guess.** An earlier argument was that no release under this bound makes both the first column and the quotient right. On the first data, `count_if(x)` and `avg(x::INT)` give 3,000 and 0.106. That holds
