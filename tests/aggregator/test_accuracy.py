@@ -315,3 +315,15 @@ def test_a_margin_that_noise_does_not_explain_ends_the_plan():
         assert not plan.stop_reason
         plan.record_result([plan.epsilon], {"median": 0.02})
     assert plan.stop_reason == "no_progress"
+
+
+@pytest.mark.parametrize(("best_margin", "stop_reason"), [(0.009, None), (0.015, "no_progress")])
+def test_a_constant_margin_continues_only_if_the_limit_meets_the_target(best_margin, stop_reason):
+    def predict_margins(epsilons):
+        assert epsilons == [LIMIT]
+        return {"mean": best_margin}
+
+    plan = RefinementPlan({"mean": 0.01}, LIMIT, is_refinable=False)
+    for _ in range(2):
+        plan.record_result([plan.epsilon], {"mean": 0.02}, False, predict_margins)
+    assert plan.stop_reason == stop_reason

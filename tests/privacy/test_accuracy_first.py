@@ -161,6 +161,15 @@ def test_a_target_out_of_reach_returns_what_was_paid_for(cluster, rika):
     assert "NOT met" in result.list_remarks()[-1]
 
 
+def test_a_refinement_continues_past_a_constant_margin(cluster, rika, monkeypatch):
+    margins = iter([0.11, 0.11, 0.05])
+    monkeypatch.setattr(
+        "riverbend.client.accuracy._measure_result", lambda *_: {"n": next(margins)}
+    )
+    result = rika.execute_run(integrate_study(cluster), EVERYONE, relative_margin=0.1, reuse=False)
+    assert (result.accuracy.stop_reason, len(result.accuracy.run_ids)) == ("met", 3)
+
+
 def test_a_refinement_that_loses_a_hospital_is_not_the_answer(cluster, rika, monkeypatch):
     request_id, wait_for_result = integrate_study(cluster), rika.asynchronous.wait_for_result
 

@@ -18,6 +18,7 @@ from riverbend.client.repetition import advise_repetition, report_lost_run
 from riverbend.client.researcher import Epsilon, ResearcherClient
 from riverbend.client.result import Result, sum_charges
 from riverbend.model.epsilon import parse_epsilon, to_decimal
+from riverbend.model.statistic import decode_parameters
 from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.documents import (
     DEFAULT_DEADLINE_SECONDS,
@@ -182,7 +183,11 @@ class AccuracyClient(ResearcherClient):
             if has_ended and not earlier_epsilons:
                 plan.lower_limit(epsilons, [0] * len(epsilons))
             run_count = request.run_count + len(steps[len(earlier_runs) :])
-            plan.record_result(epsilons, margins, request.max_runs - run_count == 1)
+            has_one_run = request.max_runs - run_count == 1
+            predict_margins = functools.partial(_predict_margins, result)
+            await asyncio.to_thread(
+                plan.record_result, epsilons, margins, has_one_run, predict_margins
+            )
             if plan.stop_reason and not earlier_epsilons:
                 break
             try:
@@ -264,3 +269,14 @@ def _measure_result(result: Result, epsilons: Sequence[int]) -> dict[str, float]
     return measure_relative_margins(
         release, partials, epsilons, result.rows, result.noise_intervals
     )
+
+
+def _predict_margins(result: Result, epsilons: list[int]) -> dict[str, float]:
+    """Return the relative margins that result's partials would have with the given epsilons."""
+    from riverbend.aggregator.accuracy import measure_relative_margins
+    from riverbend.aggregator.combine import combine_partials
+
+    release, partials = result.request.release, list(result.partials.values())
+    parameters = decode_parameters(result.request.draft.statistic.parameters, result.run.parameters)
+    table = combine_partials(release, partials, epsilons, parameters)
+    return measure_relative_margins(release, partials, epsilons, table.rows, table.intervals)

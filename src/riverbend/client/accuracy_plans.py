@@ -5,7 +5,7 @@ the simulations behind the constants.
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from decimal import Decimal
 from typing import Literal
 
@@ -183,11 +183,16 @@ class RefinementPlan:
         return math.isqrt(stored**2 + limit**2) if self._is_refinable else max(stored, limit)
 
     def record_result(
-        self, epsilons: Sequence[int], margins: Mapping[str, float], has_one_run: bool = False
+        self,
+        epsilons: Sequence[int],
+        margins: Mapping[str, float],
+        has_one_run: bool = False,
+        predict_margins: Callable[[list[int]], Mapping[str, float]] | None = None,
     ) -> None:
         """Plan the next run, given each partial's epsilon and each column's relative margin.
 
-        has_one_run tells that max_runs allows no run after the next.
+        has_one_run tells that max_runs allows no run after the next. predict_margins returns the
+        margins that the same partials would have with other epsilons.
         """
         least_epsilon, previous_margins = min(epsilons), self._previous_margins
         self._previous_margins, self.stop_reason = margins, None
@@ -211,6 +216,11 @@ class RefinementPlan:
         def is_last_step(epsilon: int) -> bool:
             return 2 * epsilon**2 > self._max_epsilon**2 or least_epsilon >= self._max_epsilon
 
+        def is_reachable() -> bool:
+            """Declared bounds or bins can keep an interval constant over some range of epsilon."""
+            limits = [max(item, self._max_epsilon) for item in epsilons]
+            return bool(predict_margins and predict_margins(limits).get(name, math.inf) <= target)
+
         least_variance = self._max_epsilon**-2.0
         best_variance = sum([min(item, least_variance) for item in variances])
         self.best_margin = margin * math.sqrt(best_variance / total_variance)
@@ -220,11 +230,12 @@ class RefinementPlan:
         low_margin = 1 - 1 / (1 + margin)
         if margin > _MAX_INFORMATIVE_MARGIN:
             low_margin = min(low_margin, max(target * _MAX_ASSUMED_FACTOR, _MIN_HIDDEN_MARGIN))
+        is_stalled = _STALLED_SHARE * previous_margin <= margin < _MAX_INFORMATIVE_MARGIN / 2
         if margin <= target:
             self.stop_reason = "met"
         elif find_epsilon(low_margin) > self._max_epsilon or is_last_step(self.epsilon):
             self.stop_reason = "unaffordable"
-        elif _STALLED_SHARE * previous_margin <= margin < _MAX_INFORMATIVE_MARGIN / 2:
+        elif is_stalled and not is_reachable():
             self.stop_reason = "no_progress"
         elif has_one_run and margin >= 1:
             self.epsilon = self._max_epsilon
