@@ -57,7 +57,9 @@ def _list_conjuncts(condition: Expression, relation: Relation) -> list[Expressio
     conjuncts = split_connective("and", condition)
     has_flag = any(isinstance(item, Column) for item in conjuncts)
     projections = (n for n in walk_relation(relation) if isinstance(n, Project)) if has_flag else ()
-    flags: dict[Expression, Expression] = {item.output: item.expression for node in projections for item in node.definitions}
+    flags: dict[Expression, Expression] = {
+        item.output: item.expression for node in projections for item in node.definitions
+    }
     resolved = (resolve_column(item, flags) for item in conjuncts)
     return [part for item in resolved for part in split_connective("and", item)]
 
