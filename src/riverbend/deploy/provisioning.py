@@ -56,7 +56,7 @@ _HOSPITALS_PER_GATEWAY = 6
 _MAX_DATA_SHARE, _OPTIONAL_DATA_SHARE = 0.9, 0.7
 _NODE_BYTES = 200 << 20
 # The real size of a full segment, as a share of its nominal size.
-_REAL_SIZE_SHARE = 0.65
+_REAL_SIZE_SHARE = 0.6
 
 ConfigEditor = Callable[[NodeConfig], NodeConfig]
 
