@@ -7,7 +7,7 @@ import click
 
 from riverbend.system.errors import InvalidRequestError, UnavailableError
 
-_INTERRUPTED_EXIT_CODE = 130
+INTERRUPTED_EXIT_CODE = 130
 # A message about an argument starts with its name, as in "row_count must be from 1 to 9".
 _SUBJECT_PATTERN = r"^(the length of )?(\w+)(?= )"
 # NAME=VALUE, with a value in the quotes of Python or of a shell.
@@ -67,9 +67,9 @@ class CommandGroup(click.Group):
         try:
             return super().invoke(ctx)
         except KeyboardInterrupt:
-            ctx.exit(_INTERRUPTED_EXIT_CODE)
+            ctx.exit(INTERRUPTED_EXIT_CODE)
         except click.Abort as error:
             # Click's prompts replace a KeyboardInterrupt.
             if isinstance(error.__context__, KeyboardInterrupt):
-                ctx.exit(_INTERRUPTED_EXIT_CODE)
+                ctx.exit(INTERRUPTED_EXIT_CODE)
             raise

@@ -15,7 +15,7 @@ import sys
 
 import click
 
-from riverbend.cli.command_group import CommandGroup
+from riverbend.cli.command_group import INTERRUPTED_EXIT_CODE, CommandGroup
 from riverbend.protocol.version import SOFTWARE_VERSION
 from riverbend.system.core_dumps import disable_core_dumps
 from riverbend.system.errors import (
@@ -80,6 +80,9 @@ def run_command(arguments: list[str]) -> None:
     """Run one command and exit. A failure is reported on stderr without a traceback."""
     try:
         create_app(arguments[0] if arguments else "")(arguments, prog_name="riverbend")
+    except KeyboardInterrupt:
+        # create_app imports the command's module, outside CommandGroup.invoke.
+        sys.exit(INTERRUPTED_EXIT_CODE)
     except (RiverbendError, OSError) as error:
         from riverbend.system.text import escape_for_terminal
 

@@ -97,6 +97,13 @@ def _build_stall_error(node: ClusterNode) -> UnavailableError:
     return UnavailableError(f"{node.name} is not ready: {'; '.join(node.problems)}")
 
 
+def _delete_cluster_files(directory: Path) -> None:
+    for name in ("data", "nodes", "profiles", "keys", "authority"):
+        shutil.rmtree(directory / name, ignore_errors=True)
+    for name in (".gitignore", f".{MANIFEST_NAME}.tmp", MANIFEST_NAME):
+        (directory / name).unlink(missing_ok=True)
+
+
 def _run_coroutine(coroutine: Coroutine[Any, Any, Result]) -> Result:
     """Run coroutine to its end, also if the calling thread has a running event loop."""
     try:
@@ -159,10 +166,15 @@ class LocalCluster:
         directory.mkdir(parents=True, exist_ok=True)
         if any(directory.iterdir()):
             raise InvalidRequestError(f"{directory} is not empty, so no cluster is created in it")
-        provision_network(directory, settings, row_counts, members, edit_config)
-        manifest = ClusterManifest(settings=settings)
-        replace_file(directory / MANIFEST_NAME, msgspec.json.encode(manifest))
-        return cls(directory, environment)
+        try:
+            provision_network(directory, settings, row_counts, members, edit_config)
+            manifest = ClusterManifest(settings=settings)
+            replace_file(directory / MANIFEST_NAME, msgspec.json.encode(manifest))
+            return cls(directory, environment)
+        except BaseException:
+            # Otherwise the repeated call would refuse directory as not empty.
+            _delete_cluster_files(directory)
+            raise
 
     def get_profile_path(self, name: str) -> Path:
         """Return the profile of a user, such as "rika" or "hospital-01-owner-1"."""
@@ -330,10 +342,7 @@ class LocalCluster:
     def delete(self) -> None:
         """End every node, and delete all that is in the directory."""
         self.stop_cluster(force=True)
-        for name in ("data", "nodes", "profiles", "keys", "authority"):
-            shutil.rmtree(self.directory / name, ignore_errors=True)
-        (self.directory / ".gitignore").unlink(missing_ok=True)
-        (self.directory / MANIFEST_NAME).unlink()
+        _delete_cluster_files(self.directory)
 
     def wait_until_ready(
         self,
