@@ -13,6 +13,9 @@ nine in ten of the charted column's intervals contain one value.
 **Cost.** A list of requests reads each document once.
 
 **What remains.** A downloaded report has a chart only with the `notebook` extra, and says so. The library lists a catalog once it has cells.
-A row of an unreachable replica includes the advice for one that a restore has brought back, since the console cannot tell the two apart.
+With every replica down, a row has only its address, since a profile has no names.
 
-**Test.** `tests/console/test_explained_pages.py`.
+**A third pass** mapped each reported fault to a test, and found two more. The template of a new request still called epsilon the most that a run may spend, which is
+false under zCDP. Each row of a stopped replica repeated the advice on replacements and restores, which now stands once below the table.
+
+**Test.** `tests/console/test_explained_pages.py`, and `test_lost_majority_names_a_safe_next_step` in `tests/console/test_decisions.py`.

@@ -278,6 +278,7 @@ def test_failures_are_explained(create_cluster, open_console, check_page):
     follower = next(node for node in cluster.get_status()[3:] if node.role == "follower")
     cluster.stop(follower.name, *cluster.get_node_names("hub"), force=True)
     check_page(operator, "replicas-down", "Unreachable", "Down", "riverbend node check")
+    check_page(operator, "replicas-without-hub", "check the hub and the link to it")
     owner.get_by_role("link", name="Ledger").click(no_wait_after=True)
     rika.goto("runs")
     check_page(rika, "error-unavailable", "The network did not answer", "Try again")

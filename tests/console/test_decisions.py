@@ -118,6 +118,9 @@ def test_lost_majority_names_a_safe_next_step(create_cluster, open_console, chec
     check_page(operator, "replicas-minority", "Start or reconnect hospital-01-2, hospital-01-3")
     assert "vouch" not in operator.locator("main").inner_text()
     cluster.stop("hospital-01-1")
+    check_page(operator, "replicas-all-down", "0 of 3")
+    expect(operator.locator("td.name", has_text="No reply")).to_have_count(3)
+    assert operator.locator("main").inner_text().count("If a restore has undone") == 1
     cluster.start("hospital-01-1")
     address = cluster.wait_until_reachable("hospital-01-1").address
     with cluster.connect("hospital-01-operator") as client:

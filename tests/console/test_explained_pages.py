@@ -148,12 +148,24 @@ def test_revoked_hospital_counts_in_no_margin(cluster, owner, rika_page, check_p
     check_page(rika_page, "run-incomplete", "charge only the excluded hospitals")
     start_run(rika_page, request, "50%")
     check_page(rika_page, "run-revoked-relative", "The relative noise margin was met")
+    rika_page.reload()
+    check_page(rika_page, "run-met-reloaded", "The relative noise margin was met")
+
+
+def test_library_statistic_runs_without_a_revoked_hospital(cluster, owner, rika_page, check_page):
+    fields = {"collaborators": "all", "shared": True, "paced": True, "epsilon": "0.01"}
+    request = approve_study(cluster, submit_study(cluster, **fields, **COUNT))
+    owner.revoke_request(request.id)
+    exhaust_budget(cluster, owner)
+    start_run(rika_page, request)
+    check_page(rika_page, "run-library-revoked", "1 of 2 hospitals contributed")
 
 
 def test_mistakes_are_named_before_any_charge(cluster, rika_page, check_page):
     rika_page.goto("new")
     source = rika_page.get_by_label("Request file").input_value()
     by_sex = source.replace("SELECT", "SELECT sex,")
+    assert "may spend" not in source
     for mistake, expected in (
         (source.replace("FROM visits", "FROM visits WHERE hba1c = NULL"), "write IS NULL"),
         (f"expires_on = 2020-01-01\n{source}", "it can never run"),
@@ -171,6 +183,15 @@ def test_mistakes_are_named_before_any_charge(cluster, rika_page, check_page):
     rika_page.fill("[name='parameter:high']", "18")
     click_button(rika_page, "Start run")
     check_page(rika_page, "run-empty-range", "No run was started", "no row can pass it")
+    domain = {"type": "date", "min": "2015-01-01", "max": "2025-12-31"}
+    fields = {"parameters": {"since": domain, "before": domain}}
+    sql = "SELECT COUNT(*) AS n FROM visits WHERE admit_date >= $since AND admit_date < $before"
+    request = approve_study(cluster, submit_study(cluster, sql=sql, **fields))
+    rika_page.goto(f"requests/{request.id}")
+    rika_page.fill("[name='parameter:since']", "2024-01-01")
+    rika_page.fill("[name='parameter:before']", "2020-01-01")
+    click_button(rika_page, "Start run")
+    check_page(rika_page, "run-empty-period", "No run was started", "no row can pass it")
 
 
 def test_result_that_noise_hides_says_so(cluster, rika_page, check_page):
@@ -199,16 +220,30 @@ def test_costs_across_a_move_to_zcdp(cluster, owner, owner_page, rika_page, chec
     check_page(owner_page, "release-round", "one round of a regression", "own coefficients")
     expect(owner_page.get_by_text("names that the author chose")).to_have_count(0)
 
+    owner.set_policy(DATASET, paced_share="0.7")
+    owner_page.goto("budget")
+    basic_count = owner.get_budget(DATASET).unpaced_remaining // Decimal("0.1")
+    expect(owner_page.locator("#accountant td:nth-child(2)").first).to_have_text(str(basic_count))
+    owner.set_policy(DATASET, paced_share=0)
+
     owner_page.goto("budget")
     check_page(owner_page, "budget-usual", "Runs at your usual epsilon, 0.1")
     stated_count = int(owner_page.locator("#accountant td:nth-child(2)").last.inner_text())
     remaining, spent = owner.get_budget(DATASET).remaining, get_charge(owner, count)
-    for hospital in cluster.hospitals:
-        with cluster.connect(f"{hospital}-owner-1") as client:
-            client.set_policy(f"{hospital}/visits", accountant="zcdp")
+    owner.set_policy(DATASET, accountant="zcdp")
     run_study(cluster, count)
     charge = get_charge(owner, count) - spent
     assert stated_count == pytest.approx(remaining / charge, abs=1)
+
+    request = approve_study(cluster, submit_study(cluster, noise="gaussian", **COUNT))
+    start_run(rika_page, request)
+    check_page(rika_page, "run-needs-zcdp", "No run was started", "Run on the other datasets")
+    rika_page.get_by_label("Leave out hospital-02/visits").check()
+    click_button(rika_page, "Start run")
+    check_page(rika_page, "run-gaussian-subset", "1 of 1 hospital contributed")
+    with cluster.connect("hospital-02-owner-1") as client:
+        client.set_policy("hospital-02/visits", accountant="zcdp")
+    run_study(cluster, count)
 
     rika_page.goto("new")
     text = check_request(rika_page, rika_page.get_by_label("Request file").input_value())
@@ -222,6 +257,9 @@ def test_costs_across_a_move_to_zcdp(cluster, owner, owner_page, rika_page, chec
     expect(rika_page.get_by_text("reused values of earlier runs")).to_have_count(0)
     rika_page.goto(f"runs?request={request.id}")
     check_page(rika_page, "runs-steps", "probe of a margin", "refines")
+    rika_page.goto(f"datasets/{DATASET}")
+    check_page(rika_page, "dataset-after-run", "Spent")
+    assert "awaits the hub" not in rika_page.locator("main").inner_text()
 
     owner_page.goto("budget")
     owner_page.get_by_label("I accept the move").check()

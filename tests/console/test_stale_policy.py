@@ -1,12 +1,13 @@
 """A policy form never undoes a change that its user has not seen."""
 
 import contextlib
+from decimal import Decimal
 
 import pytest
 from playwright.sync_api import expect
 
 import riverbend
-from tests.console.actions import click_button
+from tests.console.actions import click_button, click_link
 
 DATASET = "hospital-01/visits"
 CONFLICT_TEXT = "has changed since"
@@ -55,6 +56,19 @@ def test_refused_value_is_not_saved_with_another_field(owner, colleague, check_p
     save_field(owner, "Cap per researcher", str(5 + is_reloaded))
     check_page(owner, "policy-saved", "You changed only the cap per researcher.")
     assert colleague.get_budget(DATASET).limit == 7
+
+
+def test_refused_cap_is_not_saved_after_back(owner, colleague, check_page):
+    colleague.set_policy(DATASET, library_cap="0.2")
+    save_field(owner, "Library cap", "3")
+    check_page(owner, "policy-conflict", CONFLICT_TEXT)
+    with owner.expect_navigation():
+        click_link(owner, "Ledger")
+    owner.go_back()
+    expect(owner.get_by_label("Library cap")).to_have_value("0.2")
+    save_field(owner, "Cap per request", "6")
+    check_page(owner, "policy-saved", "You changed only the cap per request.")
+    assert colleague.get_budget(DATASET).library_cap == Decimal("0.2")
 
 
 def test_back_does_not_send_an_old_budget_again(owner, colleague, check_page):

@@ -80,6 +80,11 @@ def test_pages_compare_a_cost_with_its_part_of_the_budget(
     check_page(owner_page, "preview-unpaced", unpaced_text, "more than is left")
     rika_page.goto(f"requests/{approve_study(cluster, request).id}")
     check_page(rika_page, "request-paced-share", "kept for paced requests")
+    click_button(rika_page, "Start run")
+    check_page(rika_page, "run-paced-share", "there is no result", "kept for paced requests")
+    rika_page.goto(f"datasets/{DATASET}")
+    dataset_text = f"{format_amount(budget.unpaced_remaining)} of it for requests that are not"
+    check_page(rika_page, "dataset-paced", dataset_text)
     rika_page.goto("datasets")
     check_page(rika_page, "datasets-paced", f"{format_amount(budget.unpaced_remaining)} unless")
     owner_page.goto(f"requests/{submit_study(cluster, paced=True, collaborators='all').id}")
@@ -100,13 +105,22 @@ def test_budget_page_fits_a_small_phone(cluster, owner_page, check_page):
 
 
 def test_expired_request_costs_nothing(cluster, owner_page, rika_page, check_page):
+    other_path = f"requests/{submit_study(cluster).id}"
+    owner_page.goto(other_path)
+    expect(owner_page.locator(".figure")).to_be_visible()
+    other_preview = owner_page.locator("aside").inner_text()
     request = submit_study(cluster, expires_on=get_utc_date() - datetime.timedelta(2))
+    owner_page.goto(f"requests/{request.id}")
+    expect(owner_page.get_by_role("button", name="Approve")).to_be_visible()
+    expect(owner_page.get_by_label("over a tenth")).to_have_count(0)
     owner_page.goto(f"inbox?search={request.id}")
     expect(owner_page.locator("tbody td.number").first).to_have_text("0expired")
     owner_page.goto(f"requests/{approve_study(cluster, request).id}")
     check_page(owner_page, "preview-expired", "Expired", "It can cost nothing more")
     rika_page.goto(f"requests/{request.id}")
     check_page(rika_page, "request-expired", "It has expired")
+    owner_page.goto(other_path)
+    assert owner_page.locator("aside").inner_text() == other_preview
 
 
 def test_started_fit_is_previewed_and_continued(cluster, owner, owner_page, rika_page, check_page):
@@ -115,7 +129,7 @@ def test_started_fit_is_previewed_and_continued(cluster, owner, owner_page, rika
     with cluster.connect("rika") as rika:
         interrupt_fit(rika, request, 1)
     owner_page.goto(f"requests/{request.id}")
-    check_page(owner_page, "preview-open-fit", "The most it can still cost")
+    check_page(owner_page, "preview-open-fit", "The most it can still cost", "All runs started")
     stated, spent = owner_page.locator(".figure b").inner_text(), get_charge(owner, request)
     rika_page.goto(f"requests/{request.id}")
     check_page(rika_page, "fit-form", "is charged for each new fit")
@@ -177,6 +191,8 @@ def test_relative_margin_reuses_values_and_keeps_its_outcome(cluster, owner, rik
     rika_page.reload()
     check_page(rika_page, "run-not-met", "NOT met", "took 0 of", "noise is that of epsilon 0.1.")
     assert get_charge(owner, request) == charge
+    rika_page.goto(f"runs?request={request.id}")
+    expect(rika_page.get_by_role("columnheader", name="Epsilon asked")).to_be_visible()
 
 
 def test_retry_at_another_epsilon_is_refused(cluster, owner, rika_page, check_page):

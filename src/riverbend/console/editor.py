@@ -20,7 +20,7 @@ _REQUEST_TEMPLATE = '''title = "Patients in total"
 purpose = "Say what the answer is for. Data owners read this."
 datasets = [
 {datasets}]
-epsilon = 0.1               # the most that one run may spend per dataset
+epsilon = 0.1               # the largest epsilon of one run; Check states its charge
 max_runs = 5
 max_rows_per_patient = 1
 sql = """

@@ -4,6 +4,7 @@ from aiohttp import web
 
 from riverbend.client.group_status import describe_group
 from riverbend.console.pages import Page
+from riverbend.protocol.replica_status import REPLACEMENT_ADVICE
 
 routes = web.RouteTableDef()
 
@@ -15,5 +16,6 @@ async def show_replicas(request: web.Request) -> web.Response:
     return page.render_template(
         "replicas",
         replicas=describe_group(await page.client.get_group_status()),
+        replacement_advice=REPLACEMENT_ADVICE,
         is_hospital=bool(page.client.profile.owner_addresses),
     )
