@@ -191,7 +191,8 @@ entry; [performance](../docs/performance.md) has the current ones.
 
 ## Bugs
 
-[Earlier bugs](bugs/README.md) have one file each. A later bug is recorded in the entry of the design that it concerns.
+[Bugs](bugs/README.md) have one file each, except that those found while 0.4 was built are in the entry of the design that they concern.
+A file from before 0.4 can name tests that are no longer in the tree, most of them of strict release and of the earlier recovery, which 0.4 deleted.
 
 ## Corrections
 

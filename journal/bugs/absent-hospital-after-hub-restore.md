@@ -1,5 +1,7 @@
 # After a hub restore, an absent hospital let a result change, a removed member take part and `max_runs` be passed
 
+**Today.** Release 0.4 replaced this recovery and deleted `tests/hub/test_recovery.py`. [Which exceptions remain](../unavoidable-exceptions.md) supersedes the list below, and an undecided request [returns from its author's client](undecided-request-lost-with-hub.md). The rest of this entry is from the time of the bug.
+
 Independent model testers of histories found the cases, and a model reviewer showed that a witness 25 s late still turned `incomplete` into `complete`.
 
 ## Cause

@@ -37,8 +37,8 @@ already, so 25 of 500 runs of an example failed. Sorts are now counted per aggre
 
 **Its cost.** A plan with a sort is padded to at least 84 ms, where it was 25 ms, so three workers may not finish 500 runs of it
 in 30 s. A costly request from 0.1 or 0.2 takes much longer: an independent model tester's ordinary code lists went from 2 or 4 s to 44 or 82 s, past the default deadline. A longer deadline works, `run submit`
-states it, and a new revision gets the row limit instead. Less padding would reveal a large patient, and a limit would change the approved release. That has an expected failure in
-`tests/privacy/test_code_lists.py`. A later change of the
+states it, and a new revision gets the row limit instead. Less padding would reveal a large patient, and a limit would change the approved release. That had an expected failure in
+`tests/privacy/test_code_lists.py` until release 0.4. A later change of the
 estimate must keep the limits of version 3, since they are part of a release.
 
 **Third fix.** Two more channels were thought too costly to close. That was a wrong guess for both.

@@ -10,7 +10,7 @@ whether the left cell is empty, so after `ON a.k = b.k + 1` the merged key is un
 Intervals also missed a key that a noised selection moves between the two halves of a full join, or a selected row whose keys the result omits. `aggregator/full_join_bounds.py` and
 `aggregator/unidentified_rows.py` now cover those.
 
-**Open.** A key can also move between the branches of a written union, one of which is a join of selected rows. That row's interval misses.
+**A neighbor.** A key could also move between the branches of a written union, one of which is a join of selected rows. [That is fixed too](key-moves-between-union-branches.md).
 
 **Tests.** `tests/query/test_sql_full_joins.py`, `test_a_group_of_constants_exists_only_with_a_row` in `tests/query/test_sql_ambiguities.py`, `tests/aggregator/test_full_join_bounds.py` and
 `tests/aggregator/test_unidentified_rows.py`.

@@ -24,9 +24,9 @@ integration, may also stand beside a later rejection.
 - A restored hospital settled a debit whose partial only the hub had. The hub was rolled back before the run closed, and the hospital revoked the request. The
   resumed run excluded it, and it stayed charged. Every copy of the partial was lost, and it may have been read provisionally, so the charge must stay.
 
-**Open.** Two of about 750 seeds of `hub_loss_campaign` at fbc65026 fail rules that did not change. In seed 419, a waiting read omits a returned closure from
+**Further finds.** Two of about 750 seeds of `hub_loss_campaign` at fbc65026 failed rules that did not change. In seed 419, a waiting read omits a returned closure from
 `other_generations`. In seed 734, a hospital that has not yet committed its sync logs a second `LossEntry`, after a power loss of the hub and another hospital's
-return to an ended history. It is not decided whether the second is a fault of the product or of the checker.
+return to an ended history. [The first](waiting-read-hides-closure.md) and [the second](abandoned-backup-repeats-confirmation.md) were faults of the product, and are fixed.
 
 **Tests.** The deliberate bugs "counting no vote again after a lost vote has been synced" and "applying a proof to a rollback that every hospital has synced" in
 `tests/simulation/test_recovery_scenarios.py` pass the earlier checker and fail this one. `tests/faults/test_tap.py` and `test_checker.py` have the unknown upload.

@@ -14,4 +14,4 @@ No fetch of a blob takes that reserve, so a disk that shrinks afterwards leaves 
 
 **Cost.** A hub machine fetches no blob into the last 256 MiB of its disk.
 
-**Tests.** `test_a_machine_without_space_for_the_blobs_is_not_added` and `test_a_fetch_leaves_the_reserve_of_the_log` in `tests/hub/test_voter_additions.py`.
+**Tests.** `test_a_machine_without_space_for_the_blobs_is_not_added` and `test_a_fetch_leaves_half_of_the_reserve_of_the_log` in `tests/hub/test_voter_additions.py`.

@@ -1,5 +1,7 @@
 # One withheld envelope stops the other runs of its dataset
 
+**Today.** Fixed: a large envelope now [goes in slices before its debit](large-messages-block-narrow-link.md). The test is `test_an_envelope_that_cannot_arrive_in_time_has_no_debit_and_delays_no_other` in `tests/owner/test_narrow_links.py`. The rest of this entry is from the time of the bug.
+
 Found by an independent model tester, who checked the fix that counts every held debit toward the escrow window. It is open.
 
 **Symptom.** On a link of 256 kbit/s, one run of 232,687 cells at epsilon 0.5 made four of five later counts miss their deadline. The link was idle.
