@@ -35,8 +35,8 @@ The first evaluation of flags also looked through `sum(flag) > 0`, and refused i
 **Limits.** A request of a release before 0.5 has no record, so the estimator binds its SQL with the shipped schemas. If it reads a column that none of them has, the limit stays unnoticed.
 Fetching the datasets' schemas would make the verdict depend on the hub, without which a stored result must be readable. The shipped ranges prove no upper limit redundant, since a hospital's can be wider.
 
-A condition that drops only some of the later patients is not noticed, as in `died OR NOT EXISTS (...)`. An attempt refused each undecided `OR` with an operand that certainly fails. It found that form, and refused
+A condition that drops only some of the later patients was not noticed until [the check required a proof](life-table-check-fails-open.md), as in `died OR NOT EXISTS (...)`. An attempt refused each undecided `OR` with an operand that certainly fails. It found that form, and refused
 two of four cohorts without a limit on the time, such as "died within a year, or observed for longer" from two OMOP tables. Those are the more common, so it was dropped. A criterion such as no later
 cancer diagnosis is a choice of cohort, as [before](life-table-filter-on-a-copy.md), and so is a limit on the rows of another table than the time's.
 
-**Tests.** `tests/inference/test_limited_keys.py`, whose expected failures are the earlier request with its own column, and the `OR`.
+**Tests.** `tests/inference/test_limited_keys.py`, whose expected failure is the earlier request with its own column.

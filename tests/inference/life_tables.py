@@ -95,6 +95,19 @@ LIMITS = [
     f"WHERE NOT EXISTS (FROM {VISITS} AND abs(v.admit_date - start) > 900)",
     f"WHERE NOT EXISTS (FROM {VISITS} AND date_trunc('month', v.admit_date) > start + 900)",
     "WHERE if(days < 900, 'included', 'excluded: long') NOT LIKE 'excluded%'",
+    # These drop only some of those patients, or by an operation whose direction is not known.
+    f"WHERE died OR NOT EXISTS (FROM {VISITS} AND v.admit_date > start + 900)",
+    f"WHERE NOT EXISTS (FROM {VISITS} AND v.admit_date - start BETWEEN 900 AND 1800)",
+    f"WHERE NOT EXISTS (FROM {VISITS} AND v.admit_date > start + 900 AND age > 0)",
+    f"WHERE NOT EXISTS (FROM {VISITS} AND strftime(v.admit_date, '%Y') > '2022')",
+    f"WHERE (SELECT count(*) FROM {VISITS} AND v.admit_date > start + 900) < 3",
+    f"WHERE (SELECT avg(v.admit_date - start) FROM {VISITS}) < 400",
+    f"""WHERE id NOT IN (SELECT id {_PAIRS} WHERE admit_date > start + 900
+        UNION SELECT patient_id FROM visits WHERE age < 18)""",
+    """ANTI JOIN (SELECT DISTINCT patient_id, year(admit_date) AS y FROM visits)
+        ON patient_id = id AND y > 2021""",
+    "WHERE days % 1000 = days",
+    "WHERE exp(-days / 365) > 0.1",
 ]
 
 # None drops a patient because her time is later.
@@ -125,6 +138,24 @@ CRITERIA = [
     f"WHERE (SELECT min(age) FROM {VISITS}) BETWEEN 18 AND 65",
     "LEFT JOIN (SELECT patient_id AS id FROM visits WHERE age < 18 GROUP BY 1) USING (id)",
     f"JOIN (SELECT id {_PAIRS} GROUP BY id HAVING bool_or(admit_date < start + 900)) USING (id)",
+    *(
+        f"WHERE NOT EXISTS (FROM {VISITS} AND diagnosis_code LIKE 'C%' AND {period})"
+        for period in (
+            "admit_date BETWEEN start - INTERVAL 1 YEAR AND start",
+            "admit_date BETWEEN start - $horizon AND start",
+            "date_diff('month', admit_date, start) BETWEEN 1 AND 12",
+            "year(admit_date) = year(start) - 1",
+            "abs(admit_date - start) <= 30",
+            "admit_date < start AND admit_date + length_of_stay >= start - 30",
+        )
+    ),
+    f"WHERE year(start) = 2019 AND NOT EXISTS (FROM {VISITS} AND year(admit_date) IN (2016, 2018))",
+    f"WHERE (SELECT arg_max(hba1c, admit_date) FROM {VISITS} AND admit_date <= start) < 9",
+    f"WHERE (SELECT avg(hba1c) FROM {VISITS} AND admit_date BETWEEN start - 365 AND start) < 9",
+    f"WHERE (SELECT arg_min(age, admit_date) FROM {VISITS} AND admit_date >= start) < 80",
+    "JOIN visits v ON v.patient_id = id AND v.admit_date = start + days::INT",
+    "WHERE days NOT IN (0, 1)",
+    "WHERE coalesce(CASE WHEN days < 30 THEN 1 END, 0) = 0",
 ]
 
 _EVENTS = f"{_ENTRY}, p AS (SELECT patient_id AS id, true AS died, {{}} GROUP BY patient_id, start)"
@@ -140,9 +171,31 @@ _NEXT_VISIT = f"""{_ENTRY}, p AS (SELECT e.patient_id AS id, start, r.visit_id I
 _LAST_DATE = f"""p AS (SELECT patient_id AS id, min(admit_date) AS start, max(admit_date) AS last,
     last - start AS days, {_DIED} AS died FROM visits GROUP BY 1)"""
 _EXITS = "discharge_status IN ('died', 'transfer')"
+_EXIT_LIST = "JOIN (VALUES ('died'), ('transfer')) x(discharge_status) USING (discharge_status)"
 
 # The CTEs and the clause of further tables.
 OTHER_LIMITS = [
+    (_LAST_DATE, f"WHERE NOT EXISTS (FROM {VISITS} AND year(admit_date) = 2020)"),
+    *(
+        (_EVENTS.format(f"{time} AS days {_JOINED} {rows}"), "")
+        for time, rows in (
+            ("max(admit_date) - start", f"WHERE {_EXITS} AND admit_date < start + 900"),
+            ("max(admit_date) - start", f"WHERE {_EXITS} AND year(admit_date) <= 2020"),
+            ("min(admit_date) - start", f"WHERE {_EXITS} AND admit_date <= DATE '2020-12-31'"),
+            ("max(admit_date) - start", "WHERE admit_date > start AND admit_date < start + 900"),
+            ("max(admit_date - start)", f"{_EXIT_LIST} WHERE admit_date - start < 900"),
+        )
+    ),
+    *(
+        (_LAST_DATE.replace("last - start", time), "WHERE last <= DATE '2020-12-31'")
+        for time in (
+            "sqrt(last - start)::INT * 30",
+            "(last - start) // $horizon",
+            "last - start - (last - start) % 30",
+            "last + arg_max(length_of_stay, admit_date) - start",
+            "date_diff('quarter', start, last)",
+        )
+    ),
     (_LAST_DATE, "WHERE year(start) = 2018 AND last <= DATE '2020-12-31'"),
     (_LAST_DATE, "WHERE year(last) <= 2020"),
     (_LAST_DATE, f"WHERE NOT EXISTS (FROM {VISITS} AND admit_date > DATE '2020-12-31')"),
@@ -191,9 +244,11 @@ OTHER_LIMITS = [
     ),
 ]
 OTHER_CRITERIA = [
+    (FOLLOW_UPS["study end"], "WHERE days <> 0"),
+    # Some values of the parameter leave no start.
+    (_LAST_DATE, "WHERE start + $horizon < DATE '2016-01-01'"),
     (_LAST_DATE, "WHERE year(start) = 2018 AND last >= DATE '2019-01-01'"),
     (_LAST_DATE, f"WHERE EXISTS (FROM {VISITS} AND year(admit_date) = 2020)"),
-    (_LAST_DATE, f"WHERE NOT EXISTS (FROM {VISITS} AND year(admit_date) = 2020)"),
     (
         _EVENTS.format(
             f"coalesce(min(admit_date) FILTER ({_WINDOW}) - start, 365) AS days {_JOINED}"

@@ -28,6 +28,7 @@ OMOP_FOLLOW_UP = """entry AS (SELECT person_id, min(condition_start_date) AS sta
         USING (person_id)
     LEFT JOIN (SELECT person_id, min(death_date) AS death_date FROM death GROUP BY 1)
         USING (person_id))"""
+LIMITED_KEY = "t", "v.admit_date > start + 900"
 
 
 def pair_with_follow_ups(clauses):
@@ -46,7 +47,7 @@ def create_result(ctes, clause, schema=SCHEMA):
 )
 def test_a_limit_on_the_time_is_refused(ctes, clause):
     result = create_result(ctes, clause)
-    with pytest.raises(InvalidRequestError, match="drops any patient with a later time"):
+    with pytest.raises(InvalidRequestError, match="patients with a later time"):
         inference.estimate_survival(result, "t", "d", "n")
 
 
@@ -74,10 +75,36 @@ def test_another_criterion_is_accepted(ctes, clause):
 def test_only_the_tables_of_the_time_limit_it(test, is_limited):
     clause = f"WHERE NOT EXISTS ({test}) AND year(start) - year_of_birth BETWEEN 18 AND 80"
     result = create_result(OMOP_FOLLOW_UP, clause, load_schema("omop"))
-    assert result.request.limited_keys == (("t",) if is_limited else msgspec.UNSET)
+    limit = ("t", test.rpartition(" AND ")[2])
+    assert result.request.limited_keys == ((limit,) if is_limited else msgspec.UNSET)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="some late patients remain")
+@pytest.mark.parametrize(
+    ("test", "is_limited"),
+    [
+        ("year(observation_period_end_date) <= 2020", True),
+        ("observation_period_end_date <= start + 900", True),
+        ("observation_period_start_date <= start - 365", False),
+        ("observation_period_end_date > start + 30", False),
+    ],
+)
+@pytest.mark.parametrize("end", ["max(observation_period_end_date)", "observation_period_end_date"])
+def test_a_limit_on_an_observation_period_is_no_censoring(end, test, is_limited):
+    ctes = f"""{OMOP_FOLLOW_UP.partition("p AS")[0]}
+        p AS (SELECT person_id, start, start > DATE '2020-01-01' AS died, {end} - start AS days
+        FROM entry JOIN observation_period USING (person_id)
+        WHERE start BETWEEN observation_period_start_date AND observation_period_end_date
+            AND {test} {"GROUP BY ALL" if "max" in end else ""})"""
+    assert bool(create_result(ctes, "", load_schema("omop")).request.limited_keys) == is_limited
+
+
+def test_a_visit_around_a_start_of_another_table_is_accepted():
+    clause = """WHERE EXISTS (FROM visit_occurrence
+        WHERE person_id = id AND visit_start_date BETWEEN start - 30 AND start + 30)"""
+    result = create_result(OMOP_FOLLOW_UP, clause, load_schema("omop"))
+    assert len(inference.estimate_survival(result, "t", "d", "n").rows) == 6
+
+
 def test_a_limit_through_other_rows_on_only_some_patients_is_refused():
     result = create_result(FOLLOW_UPS["last visit"], LIMITS[0].replace("WHERE", "WHERE died OR", 1))
     with pytest.raises(InvalidRequestError):
@@ -88,13 +115,13 @@ def test_a_submitted_request_records_its_limited_keys():
     draft = load_request_draft(build_request_source(FOLLOW_UPS["entry"], LIMITS[0]))
     author = types.SimpleNamespace(name="rika")
     request = ResearcherClient._build_request(author, draft, {"a/visits": SCHEMA})
-    assert request.limited_keys == ("t",)
+    assert request.limited_keys == (LIMITED_KEY,)
 
 
 def test_the_check_of_a_request_states_a_limit_through_other_rows():
     draft = load_request_draft(build_request_source(FOLLOW_UPS["index visit"], LIMITS[0]))
     [warning] = check_draft(draft, SCHEMA).warnings
-    assert "would be refused: a join, subquery or condition on other rows" in warning
+    assert "would be refused: `v.admit_date > start + 900` in sql" in warning
 
 
 def test_a_chain_of_ctes_is_evaluated_once():
@@ -104,7 +131,7 @@ def test_a_chain_of_ctes_is_evaluated_once():
         ctes += f", p{index + 1} AS (SELECT id, start, died, {days} AS days FROM p{index})"
     draft = load_request_draft(build_request_source(f"{ctes}, p AS (FROM p24)", LIMITS[0]))
     release = compile_statistic(draft.statistic, SCHEMA).release
-    assert list_limited_keys(draft.statistic, release, [SCHEMA]) == ("t",)
+    assert list_limited_keys(draft.statistic, release, [SCHEMA]) == (LIMITED_KEY,)
 
 
 def create_earlier_result(ctes, clause, schema=SCHEMA):
@@ -128,5 +155,5 @@ def test_an_earlier_request_with_a_limit_through_other_rows_is_refused(name):
     schema = replace(SCHEMA, columns=columns, indexes=(), tie_order=())
     assert inference.estimate_survival(create_earlier_result(ctes, "", schema), "t", "d", "n").rows
     result = create_earlier_result(ctes, LIMITS[0], schema)
-    with pytest.raises(InvalidRequestError, match="condition on other rows"):
+    with pytest.raises(InvalidRequestError, match=r"`v\.admit_date > start \+ 900` in sql drops"):
         inference.estimate_survival(result, "t", "d", "n")

@@ -92,11 +92,12 @@ def _check_patient_rows(request: RequestDocument, name: str, total_names: set[st
     """Refuse SQL in which patients reach no cell because of their value of the key `name`."""
     trace = TimeTrace(parse_sql(request.draft.statistic.sql), name, request.redundant_tests or ())
     item = next(trace.list_time_filters(total_names), None)
-    if item or name in read_limited_keys(request):
-        test = f"`{format_test(*item)}`" if item else "a join, subquery or condition on other rows"
+    if (sql := format_test(*item) if item else read_limited_keys(request).get(name)) is not None:
+        test = f"`{sql}`" if sql else "a join, subquery or condition on other rows"
         raise InvalidRequestError(
-            f"{test} in sql drops any patient with a later time, which biases survival. Put "
-            "longer follow-up into the last time with least(), and count no event after it"
+            f"{test} in sql drops, or may drop, patients with a later time, which biases survival. "
+            "Select the cohort by what is known at the start. End follow-up with least(last, "
+            "start + 365) or least(last, DATE '2020-12-31'), and count no event after that"
         )
     keys = (key for table in request.release.tables for key in table.keys if key.name == name)
     is_declared = name.lower() in map(str.lower, request.draft.statistic.keys)

@@ -1,20 +1,23 @@
-"""Finds the keys whose latest time the bound plan provably drops, through any rows or aggregates.
+"""Finds the keys whose later times the bound plan can drop, through any rows or aggregates.
 
-It evaluates the plan's conditions for a patient of whom only two rows are known: those that give
-the start and the end of her time, as far apart as the schema and the filters on each allow. A key
-is limited if a condition certainly fails for her, and need not fail if that distance is unknown.
+A difference of dates is limited unless end_trends proves that no condition fails for a later end.
+For any key, this also evaluates the conditions for a patient of whom only two rows are known: those
+that give the start and the end of her time, as far apart as the schema and the filters on each
+allow. It is limited if a condition certainly fails for her, and need not at an unknown distance.
 A result has no schema to bind with, so the author's client records these keys in the request.
 """
 
 import contextlib
 import itertools
 import math
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from fractions import Fraction
 from typing import NamedTuple
 
-from msgspec.structs import replace
+from sqlglot import exp
 
+from riverbend.inference.end_dates import LATEST_DATE, Entry, FollowUp
+from riverbend.inference.end_trends import EndRows, find_limiting_test, is_calendar_remainder
 from riverbend.inference.linear_ranges import (
     Estimate,
     LinearRange,
@@ -23,9 +26,10 @@ from riverbend.inference.linear_ranges import (
     get_range,
     is_null,
 )
-from riverbend.inference.patient_terms import PatientTerms, RowAggregate, Rows, get_scope
+from riverbend.inference.patient_terms import PatientTerms, RowAggregate, Rows, Witness, get_scope
 from riverbend.model.expressions import (
     BOOLEAN,
+    COMPARISON_OPERATORS,
     DATE,
     Call,
     Column,
@@ -45,6 +49,8 @@ from riverbend.query import builders as build
 from riverbend.query import limits
 from riverbend.query.analysis.domains import Domain
 from riverbend.query.analysis.inference import DomainInference
+from riverbend.query.binder.expressions import bind_expression
+from riverbend.query.binder.scopes import QueryBlock
 from riverbend.query.compiler import bind_statistic
 from riverbend.query.syntax.parsing import parse_sql
 from riverbend.system.errors import InvalidRequestError
@@ -55,6 +61,11 @@ _SCALING_OPERATORS = "multiply", "divide", "integer_divide", "round_product"
 _ORDER_OPERATORS = "less", "less_equal", "greater", "greater_equal"
 # The scope of any row that follows the one with the end.
 _LATER_SCOPE = "later"
+_MAX_LABEL_LENGTH = 200
+# An unbounded date is taken to begin about the year 1000.
+_EARLIEST_DATE = -350_000
+# Each doubles the entries. Further parameters keep their whole range.
+_MAX_FIXED_PARAMETERS = 3
 
 
 def list_time_keys(table: CellTable) -> list[str]:
@@ -66,48 +77,52 @@ def list_time_keys(table: CellTable) -> list[str]:
 
 def list_limited_keys(
     statistic: Statistic, release: ReleaseSpec, schemas: Iterable[Schema]
-) -> tuple[str, ...]:
-    """Return the names of the keys that are limited with any of schemas."""
+) -> tuple[tuple[str, str], ...]:
+    """Return each key that is limited with any of schemas, and the SQL of its limit or ""."""
     has_counts = sum(column.is_noised for column in release.columns) > 1
     if statistic.model or not (has_counts and any(map(list_time_keys, release.aggregate_tables))):
         return ()
-    return tuple(sorted({name for item in set(schemas) for name in _find_keys(statistic, item)}))
+    return tuple(sorted({pair for item in set(schemas) for pair in _find_keys(statistic, item)}))
 
 
-def read_limited_keys(request: RequestDocument) -> Collection[str]:
+def read_limited_keys(request: RequestDocument) -> Mapping[str, str]:
     """Return the recorded keys or, for an earlier request, those with the shipped schemas."""
     if (statistic := request.draft.statistic).version == STATISTIC_VERSION:
-        return request.limited_keys or ()
-    names: list[str] = []
+        return dict(request.limited_keys or ())
+    names: dict[str, str] = {}
     for path in SCHEMA_DIRECTORY.glob("*.toml"):
         # The SQL reads another schema's tables or columns.
         with contextlib.suppress(InvalidRequestError):
-            names += list_limited_keys(statistic, request.release, [load_schema(path)])
+            names |= list_limited_keys(statistic, request.release, [load_schema(path)])
     return names
 
 
-def _find_keys(statistic: Statistic, schema: Schema) -> Iterator[str]:
+def _find_keys(statistic: Statistic, schema: Schema) -> Iterator[tuple[str, str]]:
     limits.raise_recursion_limit()
-    _, compilation, _ = bind_statistic(statistic, parse_sql(statistic.sql), schema)
-    terms, parameters = PatientTerms(compilation), compilation.declarations.parameter_domains
+    labels: dict[Expression, str] = {}
+
+    def bind_node(block: QueryBlock, node: exp.Expr) -> Expression:
+        expression = bind_expression(block, node)
+        if isinstance(node, exp.Predicate) and not node.find(exp.Query):
+            labels.setdefault(expression, text := node.sql("duckdb")[:_MAX_LABEL_LENGTH])
+            # A conjunction, as of BETWEEN, is split, and a negation changes the operator.
+            for part in build.split_connective("and", expression):
+                labels.setdefault(part, text)
+                labels.setdefault(build.make_not(part), text)
+        return expression
+
+    _, compilation, _ = bind_statistic(statistic, parse_sql(statistic.sql), schema, bind=bind_node)
+    terms = PatientTerms(compilation, labels)
+    parameters = compilation.declarations.parameter_domains
     for _, aggregation in compilation.aggregations.values():
         if names := list_time_keys(aggregation.table):
             rows = terms.translate_relation(aggregation.input)
             for key, value in zip(aggregation.table.keys, aggregation.keys, strict=True):
                 # A limit of the inference or of DuckDB leaves no proof, and refuses no request.
                 with contextlib.suppress(InvalidRequestError):
-                    if key.name in names and _Time(terms, rows, value).is_limited(parameters):
-                        yield key.name
-
-
-class _Witness(NamedTuple):
-    """The row that the function `first` selects. Its expressions have a scope of their own."""
-
-    scope: str
-    variables: frozenset[str]
-    conditions: frozenset[Expression]
-    sort_key: Expression | None
-    is_descending: bool
+                    time = _Time(terms, rows, value) if key.name in names else None
+                    if time and (test := time.find_limit(parameters)) is not None:
+                        yield key.name, test
 
 
 class _Effect(NamedTuple):
@@ -117,7 +132,7 @@ class _Effect(NamedTuple):
     # Whether the key is early if the value is present and early, unlike in greatest(value, other).
     is_decisive: bool = True
     # The rows through which the key reads it, outermost first.
-    witnesses: tuple[_Witness, ...] = ()
+    witnesses: tuple[Witness, ...] = ()
 
 
 class _Time:
@@ -126,8 +141,8 @@ class _Time:
     def __init__(self, terms: PatientTerms, rows: Rows, key: Expression) -> None:
         self.terms, self._rows = terms, rows
         # By the aggregates that the key reads, their rows and their values in these.
-        self.selections: dict[Expression, tuple[_Witness, Expression]] = {}
-        self._witnesses: dict[object, _Witness] = {}
+        self.selections: dict[Expression, tuple[Witness, Expression]] = {}
+        self._witnesses: dict[object, Witness] = {}
         # By a union's column in a witness, that value in a row of each branch.
         self.branches: dict[Expression, list[RowAggregate]] = {}
         stack, visited = [(terms.translate_value(key, rows), _Effect())], set()
@@ -138,14 +153,9 @@ class _Time:
                 visited.add(item)
                 stack += (operands := list(self._list_operands(node, effect)))
                 self.leaves += [(node, effect)] if not operands and get_column_names(node) else []
+        self._nodes = visited
         self._starts = list(dict.fromkeys(n for n, effect in self.leaves if not effect.is_rising))
         self._ends = list(dict.fromkeys(n for n, _ in self.leaves if n not in self._starts))
-
-    def open_aggregate(self, node: RowAggregate, scope: str) -> RowAggregate:
-        """Return node with its variables in another scope."""
-        prefixes = {str(node.scope): f"{scope} "}
-        arguments = (self.terms.rename_scopes(item, prefixes) for item in node.arguments)
-        return replace(node, arguments=tuple(arguments))
 
     def _list_operands(
         self, node: Expression, effect: _Effect
@@ -160,8 +170,12 @@ class _Time:
             case Column() if self.find_witness(node):
                 self.branches[node] = self.terms.list_branch_values(node)
                 yield from ((item, alternative) for item in self.branches[node])
+            case Operation("subtract", (value, Operation("modulo", (other, _)))) if value == other:
+                yield value, effect
             case Call("date_sub", (_, start, end)) | Operation("subtract", (end, start)):
                 yield from ((end, effect), (start, opposite))
+            case Call("date_trunc" | "last_day", (*_, operand)):
+                yield operand, effect
             case Operation("add", operands) if not _hides_limits(node, effect):
                 yield from ((item, effect) for item in operands)
             case Operation("least", operands):
@@ -190,22 +204,26 @@ class _Time:
                     yield from ((item, alternative) for item in results)
                 else:
                     yield from ((item, effect) for item in operands[:-1:2])
+            case Operation(_, operands) if node.type != BOOLEAN and not is_calendar_remainder(node):
+                # Any other function of one value, such as a root or a quotient by a parameter.
+                values = [item for item in operands if get_column_names(item)]
+                yield from ((item, effect) for item in values if len(values) == 1)
 
-    def _select_row(self, node: RowAggregate) -> tuple[_Witness, Expression]:
+    def _select_row(self, node: RowAggregate) -> tuple[Witness, Expression]:
         identity = node.arguments[1:], node.descending
         if identity not in self._witnesses:
-            opened = self.open_aggregate(node, scope := f"witness{len(self._witnesses)}")
-            self._witnesses[identity] = _Witness(
+            opened = self.terms.open_aggregate(node, scope := f"witness{len(self._witnesses)}")
+            self._witnesses[identity] = Witness(
                 *(scope, node.variables, frozenset(opened.conditions)),
                 next(iter(opened.sort_keys), None),
                 any(node.descending[:1]),
             )
         witness = self._witnesses[identity]
-        value = self.open_aggregate(node, witness.scope).arguments[0]
+        value = self.terms.open_aggregate(node, witness.scope).arguments[0]
         self.selections[node] = witness, value
         return witness, value
 
-    def find_witness(self, column: Column) -> _Witness | None:
+    def find_witness(self, column: Column) -> Witness | None:
         """Return the row that has column, unless its table has one row per patient."""
         return next((w for w in self._witnesses.values() if w.scope == get_scope(column)), None)
 
@@ -214,7 +232,75 @@ class _Time:
         values = (value for _, value in self.selections.values())
         return sort_key == end or (sort_key in values and end in list_distinct_nodes(sort_key))
 
-    def is_limited(self, parameters: Mapping[str, Domain]) -> bool:
+    def find_limit(self, parameters: Mapping[str, Domain]) -> str | None:
+        """Return the SQL of a test that can drop a later time, or "" if that is not known."""
+        test = self._find_unproven_test(parameters)
+        return "" if test is None and self._is_limited(parameters) else test
+
+    def _find_unproven_test(self, parameters: Mapping[str, Domain]) -> str | None:
+        """Return a test that can fail for a later end, if the key is a difference of dates."""
+        starts = [item for item in self._starts if isinstance(item, Column)]
+        # A limit on the dates of one row, such as a stay, selects a period.
+        ends = frozenset(
+            item
+            for item in self._ends
+            if isinstance(item, Column) and item.type == DATE
+            if get_scope(item) == "patient" or get_scope(item) not in map(get_scope, starts)
+        )
+        subtracted = [node for node, is_rising, _ in self._nodes if not is_rising]
+        if not (ends and subtracted):
+            return None
+        origins = [node for node in subtracted if node.type == DATE]
+        end_effects = [effect for node, effect in self.leaves if node in ends]
+        start_rows = {w for node, effect in self.leaves if node in starts for w in effect.witnesses}
+        rows = EndRows(
+            start_rows.difference(*(effect.witnesses for effect in end_effects)),
+            {w for e in end_effects for w in e.witnesses if w.is_descending or e.is_decisive},
+            {node for node, _, _ in self._nodes if _chooses_among_values(node)},
+        )
+        values = {node: value for node, (_, value) in self.selections.items()}
+        entries = self._list_entries(
+            [s for s in starts if s.type == DATE], ends, origins, parameters
+        )
+        follow_up = FollowUp(self.terms, starts, ends, origins, values, entries)
+        return find_limiting_test(follow_up, rows, self._rows.conditions) if entries else None
+
+    def _list_entries(
+        self,
+        starts: Sequence[Column],
+        ends: Iterable[Column],
+        origins: Sequence[Expression],
+        parameters: Mapping[str, Domain],
+    ) -> list[Entry]:
+        """Return the earliest and the latest start, for each extreme of the parameters of dates."""
+        tests = [
+            node
+            for node in list_distinct_nodes(*self._rows.conditions)
+            if isinstance(node, Operation) and node.operator in COMPARISON_OPERATORS
+            if any(item.type == DATE or build.is_operation(item, "year") for item in node.arguments)
+        ]
+        nodes = list_distinct_nodes(*tests, *origins)
+        dates = {
+            n.name
+            for n in nodes
+            if isinstance(n, Parameter) and n.type.kind in ("date", "integer") and not n.is_list
+        }
+        names = [name for name in sorted(dates) if parameters[name].is_bounded][
+            :_MAX_FIXED_PARAMETERS
+        ]
+        entries: list[Entry] = []
+        for values in itertools.product(*({parameters[n].low, parameters[n].high} for n in names)):
+            fixed = {n: Domain(v, v, (int(v),), False) for n, v in zip(names, values, strict=True)}
+            domains = {**parameters, **fixed}
+            for start in starts or ends:
+                domain = self._infer_domain(start, domains, selects_period=bool(starts))
+                low, high = max(domain.low, _EARLIEST_DATE), min(domain.high, LATEST_DATE)
+                if domain.values != () and low <= high:
+                    days = (low, high) if starts else (low,)
+                    entries += (Entry(int(day), domains) for day in days)
+        return entries
+
+    def _is_limited(self, parameters: Mapping[str, Domain]) -> bool:
         """Return whether a condition certainly drops a patient with the latest of some end."""
         ends = [item for item in self._ends if isinstance(item, Column)]
         starts: list[Column | None] = [item for item in self._starts if isinstance(item, Column)]
@@ -259,10 +345,25 @@ class _Time:
             if not any(isinstance(node, Call) for node in list_distinct_nodes(test))
         ]
         plain = Column("time", column.type)
-        condition = build.substitute_expressions(build.make_and(*tests), {column: plain})
+        constants: dict[Expression, Expression] = {
+            node: Constant(options[0], node.type)
+            for node in list_distinct_nodes(*tests)
+            if isinstance(node, Parameter) and not node.is_list
+            if len(options := parameters[node.name].values or ()) == 1
+        }
+        condition = build.substitute_expressions(
+            build.make_and(*tests), {**constants, column: plain}
+        )
         inference = DomainInference(parameters)
         inference.scan_domains[plain.name] = domain or Domain()
         return inference.infer_domain(plain, Scan((plain,), (plain.name,)), condition)
+
+
+def _chooses_among_values(node: Expression) -> bool:
+    match node:
+        case Operation("case", operands):
+            return bool(get_column_names(*operands[1::2], operands[-1]))
+    return False
 
 
 def _is_shifted(node: Expression) -> bool:
@@ -275,7 +376,8 @@ def _is_shifted(node: Expression) -> bool:
 def _hides_limits(node: Operation, effect: _Effect) -> bool:
     """Return whether a limit on an operand of a sum, as in admitted + stay, can be a criterion."""
     is_last = bool(effect.witnesses) and effect.witnesses[-1].is_descending
-    is_month = any(build.is_operation(item, "month") for item in node.arguments)
+    is_last |= any(isinstance(i, RowAggregate) and any(i.descending[:1]) for i in node.arguments)
+    is_month = any(map(is_calendar_remainder, node.arguments))
     has_two_terms = all(map(get_column_names, node.arguments)) and not is_month
     return effect.is_rising and has_two_terms and not (is_last and node.type == DATE)
 
@@ -358,7 +460,7 @@ class _Patient:
         if self._is_empty(node):
             return Constant(0 if node.function == "count" else None, node.type)
         scopes = [item.scope for item in self._witnesses if node.variables <= item.variables]
-        rows = [self._time.open_aggregate(node, scope) for scope in scopes]
+        rows = [self._time.terms.open_aggregate(node, scope) for scope in scopes]
         values = [
             self._evaluate(row.arguments[0])
             for row in (rows if node.variables else [node])
@@ -378,7 +480,7 @@ class _Patient:
         if whole.variables - part.variables or get_column_names(whole.arguments[0]):
             return False
         for scope in (item.scope for item in self._witnesses if part.variables <= item.variables):
-            own, common = (self._time.open_aggregate(item, scope) for item in (part, whole))
+            own, common = (self._time.terms.open_aggregate(item, scope) for item in (part, whole))
             has_row = all(decide_condition(self._evaluate(test)) for test in common.conditions)
             tests = (*own.conditions, *own.arguments[: part.function == "sum"])
             if has_row and set(common.conditions) <= set(tests) and self.list_failures(tests):
@@ -387,7 +489,7 @@ class _Patient:
 
     def _is_empty(self, node: RowAggregate) -> bool:
         if self._earliest_kind and self._earliest_kind[0] <= node.variables:
-            later = self._time.open_aggregate(node, _LATER_SCOPE)
+            later = self._time.terms.open_aggregate(node, _LATER_SCOPE)
             if self._earliest_kind[1].issubset(later.conditions):
                 node = later
         return bool(self.list_failures(node.conditions))

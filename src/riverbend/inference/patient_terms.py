@@ -66,6 +66,16 @@ class RowAggregate(Call, frozen=True, cache_hash=True):
         return self.arguments[1 + len(self.descending) :]
 
 
+class Witness(NamedTuple):
+    """The row that the function `first` selects. Its expressions have a scope of their own."""
+
+    scope: str
+    variables: frozenset[str]
+    conditions: frozenset[Expression]
+    sort_key: Expression | None
+    is_descending: bool
+
+
 class Rows(NamedTuple):
     """The expression of each column of a relation, and the conjuncts that each row satisfies."""
 
@@ -78,8 +88,12 @@ class Rows(NamedTuple):
 class PatientTerms:
     """Builds the expressions. Equal ones are one object, so that comparing them is cheap."""
 
-    def __init__(self, compilation: Compilation) -> None:
+    def __init__(self, compilation: Compilation, labels: Mapping[Expression, str]) -> None:
         self._compilation = compilation
+        # The SQL of tests, which their rewritten forms inherit.
+        self.labels = dict(labels)
+        # By the name of an unknown column, the expressions with which it rises and falls.
+        self._dependencies: dict[str, list[Expression]] = {}
         self._nodes: dict[Expression, tuple[Expression, int]] = {}
         # By the part of a column's name that follows the colon.
         self._stored_domains: dict[str, Domain] = {}
@@ -94,6 +108,10 @@ class PatientTerms:
         """Return the schema's domain of a column, unless it is an unknown one."""
         return self._stored_domains.get(column.name.partition(":")[2])
 
+    def get_dependencies(self, column: Column) -> Sequence[Expression]:
+        """Return the expressions with which an unknown column rises and falls."""
+        return self._dependencies.get(column.name.partition(":")[2], ())
+
     def map_nodes(
         self, root: Expression, find_replacement: Callable[[Expression], Expression | None]
     ) -> Expression:
@@ -107,6 +125,8 @@ class PatientTerms:
                     result = replace(node, arguments=tuple(map(map_node, node.arguments)))
                 result = node if result is None else result
                 results[id(node)] = self._nodes.setdefault(result, (result, len(self._nodes)))[0]
+                if node in self.labels:
+                    self.labels.setdefault(result, self.labels[node])
             return results[id(node)]
 
         return map_node(root)
@@ -122,6 +142,12 @@ class PatientTerms:
             return Column(prefixes[scope] + node.name[len(scope) + 1 :], node.type)
 
         return self.map_nodes(root, rename_column)
+
+    def open_aggregate(self, node: RowAggregate, scope: str) -> RowAggregate:
+        """Return node with its variables in another scope."""
+        prefixes = {str(node.scope): f"{scope} "}
+        arguments = (self.rename_scopes(item, prefixes) for item in node.arguments)
+        return replace(node, arguments=tuple(arguments))
 
     def translate_relation(self, relation: Relation) -> Rows:
         """Return the columns and conditions of relation."""
@@ -151,10 +177,16 @@ class PatientTerms:
                 inputs = list(map(self.translate_relation, relation.inputs))
                 for column, *sources in zip(relation.columns, *relation.sources, strict=True):
                     self._branches[column.name] = list(zip(inputs, sources, strict=True))
+                rows = _create_unknown_rows(relation.columns)
+                # A row exists only if it passes the conditions of a branch.
+                name = f"{relation.columns[0].name} exists"
+                self._dependencies[name] = list(map(self._test_presence, inputs))
+                test = _create_unknown_column(Column(name, BOOLEAN), rows.tables)
+                return rows._replace(conditions=(test,))
         return _create_unknown_rows(get_columns(relation))
 
     def list_branch_values(self, column: Column) -> list[RowAggregate]:
-        """Return, if column is a union's, its value in an unknown row of each branch."""
+        """Return the value of a union's column or a group key in an unknown row of each input."""
         return [
             self._create_row_value(self.translate_value(source, rows), rows, get_scope(column))
             for rows, source in self._branches.get(column.name.partition(":")[2], ())
@@ -214,6 +246,8 @@ class PatientTerms:
         keys = {item.output: self.translate_value(item.expression, rows) for item in group.keys}
         row_keys = [name for name, value in keys.items() if _reads_rows(value, rows)]
         groups = _create_unknown_rows(row_keys) if row_keys else Rows({})
+        for item in (item for item in group.keys if item.output in row_keys):
+            self._branches[item.output.name] = [(rows, item.expression)]
         tests = (Operation("equal", (keys[n], groups.values[n]), BOOLEAN) for n in row_keys)
         patient_tests = tuple(item for item in rows.conditions if not _reads_rows(item, rows))
         rows = rows._replace(conditions=(*_list_row_conditions(rows), *tests))
@@ -295,6 +329,9 @@ class PatientTerms:
                 nodes = list_distinct_nodes(value, *rows.conditions)
                 scopes = {get_scope(node) for node in nodes if isinstance(node, Column)}
                 free_scopes = sorted(s for s in scopes - rows.tables.keys() if s.startswith("row"))
+                self._dependencies[item.output.name] = [
+                    self._create_aggregate("other", value, rows)
+                ]
                 return _create_unknown_column(item.output, free_scopes)
         return self._create_aggregate("first", value, rows, order)
 
@@ -342,6 +379,11 @@ class PatientTerms:
 def get_scope(column: Column) -> str:
     """Return the name of the aggregate, relation or patient to which a column belongs."""
     return column.name.partition(" ")[0]
+
+
+def get_table(column: Column) -> str:
+    """Return the name of a stored column's table, or the name of an unknown column."""
+    return column.name.partition(":")[2].partition(".")[0]
 
 
 def _reads_rows(expression: Expression, rows: Rows) -> bool:

@@ -117,6 +117,9 @@ class TimeTrace:
         names = {item.name.lower() for item in self._list_picked_terms([start])}
         if not (end.parent_select and (is_fixed or end.name.lower() in names)):
             return False
+        # A join with a list of codes filters the rows by another column.
+        if any(is_constant_table(join.this) for join in end.parent_select.args.get("joins") or ()):
+            return False
         return all(
             not is_negated and _admits_start_row(test, start, end)
             for condition, is_negated in list_row_tests(end.parent_select)

@@ -60,8 +60,8 @@ class RequestDocument(Document, frozen=True, kw_only=True):
     parameter_ranges: tuple[ParameterRange, ...] | msgspec.UnsetType = msgspec.UNSET
     # The SQL of each filter or CASE of a key that it found to drop no later time in any schema.
     redundant_tests: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
-    # The keys for which it found that the SQL drops every patient with the latest time.
-    limited_keys: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    # The keys for which it found that the SQL can drop later times, each with the test or "".
+    limited_keys: tuple[tuple[str, str], ...] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def needs_run_check(self) -> bool:
