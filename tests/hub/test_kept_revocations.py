@@ -73,3 +73,11 @@ def test_an_unpublished_revocation_in_the_kept_list_shows_no_loss(network):
         network.a.open_session()
         network.sync("a")
         assert get_copy_state(network.c) == "rebooted"
+
+
+def test_a_second_reboot_does_not_hide_a_rollback_of_the_data_disks(network):
+    network.publish_revocations("rika")
+    network.restore("before the run", "machine image", keeps_revocation_file=True)
+    network.restore(network.hub.create_backup(), None, keeps_revocation_file=True)
+    network.sync("a")
+    assert get_copy_state(network.c) == "lost"

@@ -253,3 +253,13 @@ def test_plain_run_takes_nothing_that_a_single_checked_run_has_reserved(network)
     reserve_debits(network, network.integrate().request_id, {"checked": 10**6})
     with pytest.raises(ConflictError, match="an earlier"):
         network.start_run("plain")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a silent client may have died")
+def test_new_check_counts_a_fit_whose_client_is_cut_off_for_longer_than_its_lease(network):
+    other_id, rounds = network.request_id, integrate_model(network)
+    reserve_debits(network, network.request_id, dict(rounds))
+    start_round(network, *rounds[0], deadline_milliseconds=60_000)
+    network.hub.run_for(RESERVATION_LEASE_SECONDS + 2)
+    debits = reserve_debits(network, other_id, {"later": 1})
+    assert [item.epsilon_sum for item in debits.values()] == [sum(dict(rounds).values())] * 2

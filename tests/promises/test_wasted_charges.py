@@ -592,3 +592,66 @@ def test_fit_checks_its_rounds_again_once_its_lease_has_ended(cluster, rika, own
         owner.set_policy(DATASETS[0], researcher_cap="default")
     assert fit.excluded == {"hospital-01": "cannot_finish"}
     assert get_charge(owner, request) == Decimal("0.125")
+
+
+def test_waiting_margin_whose_lease_has_ended_still_follows_the_fit(
+    cluster, rika, owner, monkeypatch
+):
+    request, other = approve_request(cluster, rika, **LOGISTIC), approve_request(cluster, rika)
+    cap = owner.get_spending(DATASETS[0]).by_researcher.get("rika", 0) + Decimal("1.01")
+    owner.set_policy(DATASETS[0], researcher_cap=cap)
+    wait_until(lambda: rika.list_datasets(DATASETS[:1])[0].budget.researcher_cap == cap)
+    call_hub, wait_for_result = AsyncClient.call_hub, AsyncClient.wait_for_result
+    fit_calls, margin_calls, margins, has_returned = [], [], [], asyncio.Event()
+
+    async def end_leases_at_first_poll(client, call, *arguments, **options):
+        if isinstance(call, ReserveDebits):
+            calls = fit_calls if call.request_id == request.id else margin_calls
+            calls.append(call)
+        if call not in margin_calls[1:2] or has_returned.is_set():
+            return await call_hub(client, call, *arguments, **options)
+        for item in (fit_calls[-1], call):
+            await call_hub(client, replace(item, datasets=[]))
+        reply = await call_hub(client, call)
+        await call_hub(client, fit_calls[-1])
+        has_returned.set()
+        return reply
+
+    async def submit_margin_after_first_round(client, run_id, **options):
+        result = await wait_for_result(client, run_id, **options)
+        if run_id == compute_run_id("rika", request.id, "a/1"):
+            margins.append(asyncio.create_task(client.submit_run(other.id, margin=50)))
+            margins[0].add_done_callback(lambda _: has_returned.set())
+            await has_returned.wait()
+            assert not margins[0].done()
+        return result
+
+    async def skip_renewals(*_):
+        await asyncio.Future()
+
+    monkeypatch.setattr(AsyncClient, "call_hub", end_leases_at_first_poll)
+    monkeypatch.setattr(AsyncClient, "wait_for_result", submit_margin_after_first_round)
+    monkeypatch.setattr(AsyncClient, "_renew_reservation", skip_renewals)
+    monkeypatch.setattr(run_sender, "RESERVATION_LEASE_SECONDS", 2)
+    try:
+        assert rika.fit_model(request.id, fit_id="a").excluded == {}
+        rika.run_coroutine(asyncio.wait(margins))
+    finally:
+        owner.set_policy(DATASETS[0], researcher_cap="default")
+    assert "Nothing was charged" in str(margins[0].exception())
+
+
+def test_retry_of_a_replaced_catalog_run_charges_only_the_excluded(cli, cluster, rika, owner):
+    fields = {
+        "sql": "SELECT sex, COUNT(*) AS n FROM visits WHERE age >= $age GROUP BY sex",
+        "parameters": {"age": {"type": "int", "min": 0, "max": 100}},
+    }
+    request = approve_request(cluster, rika, catalog=True, **fields)
+    set_request_cap(owner, rika, "0.5")
+    for age in (10, 80):
+        assert list(rika.execute_run(request.id, {"age": age}).excluded) == ["hospital-01"]
+    set_request_cap(owner, rika, "5")
+    options = "--param=age=10", "--retry-excluded", "--profile", cluster.get_profile_path("rika")
+    cli.run("run", "submit", request.id, *options)
+    result = rika.wait_for_result(rika.list_runs(request_id=request.id)[0].id)
+    assert result.charges == {"hospital-01": 1, "hospital-02": 0}

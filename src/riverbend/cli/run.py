@@ -141,7 +141,9 @@ def submit_run(
         with show_progress("Calling the hub"):
             request_id = client.resolve_id("request", request_id)
             if reuse is not False and relative_margin is None:
-                run = client.find_earlier_run(request_id, parameters, names, epsilon, margin=margin)
+                run = client.find_earlier_run(
+                    request_id, parameters, names, epsilon, margin=margin, _is_retry=retry_excluded
+                )
             if retry_excluded and not run:
                 _check_retry(client, request_id, parameters, names, idempotency_key)
             if retry_excluded and run and run.state == "incomplete":

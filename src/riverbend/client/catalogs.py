@@ -128,9 +128,12 @@ class CatalogClient(ResearcherClient):
         parameters: Mapping[str, object] | None,
         datasets: Sequence[str] | None,
         epsilon: Epsilon | None,
+        is_retry: bool,
     ) -> models.Run | None:
         """A replaced run of a catalog does not count, since reading it publishes nothing."""
-        run = await super()._find_equal_run(request_id, parameters, datasets, epsilon)
+        run = await super()._find_equal_run(request_id, parameters, datasets, epsilon, is_retry)
+        if is_retry and run and run.state == "incomplete":
+            return run
         if not (run and (await self.get_request_document(request_id)).draft.catalog):
             return run
         status = await self.call_hub(GetRunStatus(run.id, omits_partials=True))

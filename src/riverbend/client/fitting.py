@@ -22,6 +22,7 @@ from riverbend.client.repetition import advise_repetition, report_lost_run
 from riverbend.client.researcher import ResearcherClient, list_publication_ids
 from riverbend.client.result import Result
 from riverbend.client.retries import list_missed_datasets
+from riverbend.client.run_sender import Lease
 from riverbend.model.design import FIT_ID, FIT_ROUND, build_design, split_epsilon
 from riverbend.model.epsilon import to_decimal
 from riverbend.model.request_file import parse_dataset_names
@@ -36,7 +37,6 @@ from riverbend.protocol.documents import (
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.fits import format_round_key, get_round_number, is_counted_run
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES, LOST_KEY_MESSAGE, GetRunStatus, RunRow
-from riverbend.protocol.reservations import ReserveDebits
 from riverbend.system.errors import ConflictError, InvalidRequestError, NotFoundError
 from riverbend.system.text import quote_value
 
@@ -67,11 +67,11 @@ class _Question(NamedTuple):
 
 
 class _FitReservation:
-    """call renews the reservation of a fit's unpaid rounds, and closing stack ends it."""
+    """The lease of a fit's unpaid rounds, from its first new round until stack is closed."""
 
-    def __init__(self) -> None:
-        self.stack = contextlib.AsyncExitStack()
-        self.call: ReserveDebits | None = None
+    def __init__(self, stack: contextlib.AsyncExitStack) -> None:
+        self.stack = stack
+        self.lease: Lease | None = None
 
 
 class FittingClient(ResearcherClient):
@@ -119,8 +119,7 @@ class FittingClient(ResearcherClient):
             async with contextlib.AsyncExitStack() as stack:
                 stack.enter_context(advise_repetition(f"fit_id={fit_id!r}"))
                 stack.enter_context(report_lost_run())
-                names, reservation = question.datasets, _FitReservation()
-                await stack.enter_async_context(reservation.stack)
+                names, reservation = question.datasets, _FitReservation(stack)
                 if on_progress:
                     on_progress(0, question.round_count)
                 for number in range(1, question.round_count + 1):
@@ -136,7 +135,7 @@ class FittingClient(ResearcherClient):
                     if on_progress and number < question.round_count:
                         on_progress(number, question.round_count)
                     # A fit that the user has received keeps its contributors.
-                    is_open = bool(reservation.call) or was_open or number < question.round_count
+                    is_open = bool(reservation.lease) or was_open or number < question.round_count
                     if retry := await self._retry_round(step, result, deadline_seconds, is_open):
                         results.append(await self.wait_for_result(retry.id))
                     owners = list_common_contributors(results)
@@ -370,18 +369,20 @@ class FittingClient(ResearcherClient):
         values = await asyncio.to_thread(lambda: plan_round(design, read_rounds(results)))
         epsilon = to_decimal(epsilons[0])
         arguments = {**parameters, **values}, datasets, epsilon, deadline_seconds, key
+        if lease := reservation.lease:
+            lease.reservation = await self.call_hub(lease.call)
         # The hub gives another rank once the lease has expired, as later runs may have passed it.
-        call = reservation.call
-        if not call or (await self.call_hub(call)).rank not in (0, call.rank):
-            await reservation.stack.aclose()
+        if not lease or lease.reservation.rank not in (0, lease.call.rank):
             run = await self._complete_run(self._build_run(request_id, *arguments), arguments[0])
             epsilons_by_key = {
                 format_round_key(parameters[FIT_ID], number): item
                 for number, item in enumerate(epsilons, round_number)
             }
-            budgets, _, reservation.call = await reservation.stack.enter_async_context(
-                self._reserve_debits(run, epsilons_by_key)
+            lease = reservation.lease = lease or await reservation.stack.enter_async_context(
+                self._hold_lease(run, epsilons_by_key)
             )
+            lease.call = replace(lease.call, epsilons=epsilons_by_key, datasets=list(run.datasets))
+            budgets, _ = await self._check_lease(run, lease)
             # A hospital that cannot pay for the last round would pay for the others in vain.
             run = replace(run, reuse="never")
             declines = await self._list_declines(run, epsilons, budgets, is_id_new)

@@ -603,20 +603,22 @@ class ResearcherClient(RunSender):
         epsilon: Epsilon | None = None,
         *,
         margin: "Margin | None" = None,
+        _is_retry: bool = False,
     ) -> models.Run | None:
         """Return one's latest run of this question on today's data. Its result is free.
 
         No run counts that has failed, or that a hospital answered before its latest import. An
         incomplete run is returned only if there is no other. A run of more datasets counts if
-        exactly the given ones contributed to it.
+        exactly the given ones contributed to it. _is_retry is for a caller that repeats an
+        incomplete run, and does not read it.
         """
         request_id = await self.resolve_id("request", request_id)
         if margin is None:
-            return await self._find_equal_run(request_id, parameters, datasets, epsilon)
+            return await self._find_equal_run(request_id, parameters, datasets, epsilon, _is_retry)
         quote = await self.quote_margin(request_id, margin, datasets)
         max_epsilon = (await self.get_request_document(request_id)).draft.epsilon
         runs = [
-            await self._find_equal_run(request_id, parameters, datasets, item)
+            await self._find_equal_run(request_id, parameters, datasets, item, _is_retry)
             for item in (
                 quote.epsilon,
                 *await self._list_earlier_quotes(request_id, margin, datasets),
@@ -631,6 +633,7 @@ class ResearcherClient(RunSender):
         parameters: Mapping[str, object] | None,
         datasets: Sequence[str] | None,
         epsilon: Epsilon | None,
+        is_retry: bool,
     ) -> models.Run | None:
         question = self._build_run(request_id, parameters, datasets, epsilon)
         question = await self._complete_run(question, parameters or {})

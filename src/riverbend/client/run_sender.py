@@ -6,6 +6,7 @@ import contextlib
 import functools
 import time
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -45,6 +46,14 @@ _MIN_POLL_SECONDS, _MAX_POLL_SECONDS = 0.05, 1.0
 _RELEASE_TIMEOUT_SECONDS = 1.0
 _LIST_TIMEOUT_SECONDS = 5.0
 _MAX_SPARE_EPSILON = 2**50
+
+
+@dataclass
+class Lease:
+    """The call that renews a reservation, and the reply from which its next check starts."""
+
+    call: ReserveDebits
+    reservation: Reservation
 
 
 def _iterate_remainders(
@@ -164,16 +173,16 @@ class RunSender(RunReader):
         except ConflictError as error:
             if not needs_reservation(error) or FIT_ROUND in run.parameters:
                 raise
-        reservation = self._reserve_debits(run, {run.idempotency_key: run.epsilon})
-        async with reservation as (_, wait_end_time, _):
+        async with self._hold_lease(run, {run.idempotency_key: run.epsilon}) as lease:
+            _, wait_end_time = await self._check_lease(run, lease)
             return await self._send_run(run, wait_end_time or started_at, is_key_new)
 
     async def _send_checked_run(
         self, run: RunDocument, started_at: float, is_key_new: bool, quote: "MarginQuote | None"
     ) -> hub_calls.RunStatus:
         """Raise an error if a hospital would decline a run that the others would pay for."""
-        reservation = self._reserve_debits(run, {run.idempotency_key: run.epsilon})
-        async with reservation as (budgets, wait_end_time, _):
+        async with self._hold_lease(run, {run.idempotency_key: run.epsilon}) as lease:
+            budgets, wait_end_time = await self._check_lease(run, lease)
             if declines := await self._list_declines(run, [run.epsilon], budgets, is_key_new):
                 if quote and not quote.is_affordable:
                     raise quote.build_error()
@@ -182,41 +191,47 @@ class RunSender(RunReader):
             return await self._send_run(run, wait_end_time or started_at, is_key_new)
 
     @contextlib.asynccontextmanager
-    async def _reserve_debits(
-        self, run: RunDocument, epsilons: dict[str, int]
-    ) -> AsyncIterator[tuple[list[BudgetStatus], float | None, ReserveDebits]]:
-        """Make later checks count epsilons, by idempotency key: of run and of any later rounds.
-
-        First wait for the earlier runs that could leave too little for them. Yield the budgets,
-        the monotonic time at which such a wait ended, and the call that renews the reservation.
-        """
+    async def _hold_lease(self, run: RunDocument, epsilons: dict[str, int]) -> AsyncIterator[Lease]:
+        """Make later checks count epsilons, by idempotency key: of run and of any later rounds."""
         call = ReserveDebits(run.request_id, epsilons, list(run.datasets))
         reservation = await self.call_hub(call)
-        call = replace(call, rank=reservation.rank)
-        renewal = asyncio.create_task(self._renew_reservation(lambda: call))
+        lease = Lease(replace(call, rank=reservation.rank), reservation)
+        renewal = asyncio.create_task(self._renew_reservation(lambda: lease.call))
         # The admission of a run ends its lease, but a fit can end before its last round.
         needs_release = True
         try:
-            reservation, silent_owners, wait_end_time = await self._wait_for_earlier_runs(
-                run, call, reservation
-            )
-            call = replace(call, rank=reservation.rank, silent_owners=silent_owners)
-            if is_fit := FIT_ROUND in run.parameters:
-                arguments = await self._load_pricing(run.request_id), reservation
-                amounts = [
-                    compute_spare_epsilon(*arguments, list(epsilons.values()), is_same_researcher)
-                    for is_same_researcher in (False, True)
-                ]
-                call = replace(call, spare_epsilons=EpsilonTotals(*amounts))
-            if is_fit or silent_owners:
-                await self.call_hub(call)
-            yield [status.budget for status in reservation.datasets], wait_end_time, call
-            needs_release = is_fit
+            yield lease
+            needs_release = FIT_ROUND in run.parameters
         finally:
             renewal.cancel()
             if needs_release:
                 with contextlib.suppress(RiverbendError):
-                    await self._hub.call(replace(call, datasets=[]), _RELEASE_TIMEOUT_SECONDS)
+                    await self._hub.call(replace(lease.call, datasets=[]), _RELEASE_TIMEOUT_SECONDS)
+
+    async def _check_lease(
+        self, run: RunDocument, lease: Lease
+    ) -> tuple[list[BudgetStatus], float | None]:
+        """Wait for the earlier runs that could leave too little for those of lease.
+
+        Return the budgets, and the monotonic time at which such a wait ended.
+        """
+        reservation, silent_owners, wait_end_time = await self._wait_for_earlier_runs(
+            run, lease.call, lease.reservation
+        )
+        lease.call = replace(lease.call, rank=reservation.rank, silent_owners=silent_owners)
+        if is_fit := FIT_ROUND in run.parameters:
+            pricing, epsilons = (
+                await self._load_pricing(run.request_id),
+                lease.call.epsilons.values(),
+            )
+            amounts = [
+                compute_spare_epsilon(pricing, reservation, list(epsilons), is_same_researcher)
+                for is_same_researcher in (False, True)
+            ]
+            lease.call = replace(lease.call, spare_epsilons=EpsilonTotals(*amounts))
+        if is_fit or silent_owners:
+            await self.call_hub(lease.call)
+        return [status.budget for status in reservation.datasets], wait_end_time
 
     async def _renew_reservation(self, get_call: Callable[[], ReserveDebits]) -> None:
         while True:
@@ -257,7 +272,12 @@ class RunSender(RunReader):
                     "or without that dataset"
                 )
             await asyncio.sleep(min(_MIN_POLL_SECONDS + idle_seconds / 2, _MAX_POLL_SECONDS))
-            reservation = await self.call_hub(call)
+            previous_rank, reservation = reservation.rank, await self.call_hub(call)
+            if reservation.rank not in (0, previous_rank):
+                # What ended this lease may have ended the earlier ones, so those renew first.
+                await asyncio.sleep(RESERVATION_LEASE_SECONDS)
+                await self.call_hub(replace(call, datasets=[]))
+                reservation, progress_time = await self.call_hub(call), time.monotonic()
             wait_end_time = time.monotonic()
             if reservation.open_debits != previous_debits:
                 progress_time, previous_debits = wait_end_time, reservation.open_debits

@@ -111,7 +111,9 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
     statistic = draft.statistic
     run = None
     if "repeat" not in form and not is_relative and not statistic.model:
-        run = await page.client.find_earlier_run(*question, epsilon, margin=margin)
+        run = await page.client.find_earlier_run(
+            *question, epsilon, margin=margin, _is_retry="reuse" in form
+        )
     is_retry = "reuse" in form and "repeat" not in form and not run and not statistic.model
     if is_retry and not await page.client.is_key_used(request_id, key):
         runs = await page.client.list_runs(request_id=request_id, allow_omissions=True)

@@ -60,6 +60,8 @@ class OwnerRecord(msgspec.Struct, array_like=True):
     has_restored_records: bool = False
     # The last Report.loss_hash.
     loss_hash: bytes = b""
+    # The revocations from a machine's NAME.crl that this history of the hub cannot have sent it.
+    unsent_serial_numbers: list[str] = []
 
 
 def rank_membership(membership: MembershipDocument) -> tuple[int, bool]:

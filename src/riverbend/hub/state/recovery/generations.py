@@ -10,7 +10,7 @@ from riverbend.hub.state.run import Run
 from riverbend.hub.state.verdicts import VerdictRule
 from riverbend.hub.state.votes import VoteTable, derive_outcome
 from riverbend.node.store import Store
-from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.hub_calls import LOST_KEY_MESSAGE
 from riverbend.protocol.network_records import MembershipDocument
 from riverbend.system.errors import ConflictError, RiverbendError, UnavailableError
@@ -67,7 +67,6 @@ class Generations:
         """Keep only what is signed or confirmed, and make every hospital sync again."""
         self._set_generation(0)
         self._set_sync_window(True)
-        self._set_kept_serial_numbers(frozenset())
         self._votes.tentative_outcomes.clear()
         self._votes.suspend_withdrawals()
         self._results.interrupt_runs()
@@ -94,16 +93,13 @@ class Generations:
 
         They may never have been published, so they show a rollback only if a hospital has them.
         """
-        if serial_numbers := revocations.serial_numbers - self._store.revocations.serial_numbers:
-            self._set_kept_serial_numbers(self._get_kept_serial_numbers() | serial_numbers)
-
-    def _get_kept_serial_numbers(self) -> frozenset[str]:
-        query = "SELECT value FROM settings WHERE name = 'kept_serial_numbers'"
-        encoded = self._store.fetch_value(query)
-        return decode(encoded, frozenset[str]) if encoded else frozenset()
-
-    def _set_kept_serial_numbers(self, serial_numbers: frozenset[str]) -> None:
-        self._store.set_setting("kept_serial_numbers", encode(sorted(serial_numbers)))
+        serial_numbers = revocations.serial_numbers - self._store.revocations.serial_numbers
+        for name, record in self._owners.records.items() if serial_numbers else ():
+            if not record.has_returned_records:
+                record.unsent_serial_numbers = sorted(
+                    serial_numbers.union(record.unsent_serial_numbers)
+                )
+                self._owners.unsaved_names.add(name)
 
     def report_double_losses(self, reporter: str) -> None:
         """Make each hospital that took this rollback for a power loss append a LossEntry.
@@ -149,9 +145,7 @@ class Generations:
         if command.is_history_lost and record.copy_state != "lost":
             lost_names.add(holder)
         # A hospital gets its list only from the hub.
-        known_numbers = self._store.revocations.serial_numbers
-        if not record.has_returned_records:
-            known_numbers -= self._get_kept_serial_numbers()
+        known_numbers = self._store.revocations.serial_numbers - set(record.unsent_serial_numbers)
         lacks_revocations = command.revocations.serial_numbers - known_numbers
         if lacks_revocations and record.copy_state == "rebooted":
             lost_names.add(holder)
@@ -176,7 +170,7 @@ class Generations:
             if name not in known_names or owners.find_membership(name) != previous:
                 owners.mark_uncertain(name)
         record.has_restored_records |= command.is_restored and not record.has_returned_records
-        record.has_returned_records = True
+        record.has_returned_records, record.unsent_serial_numbers = True, []
         # Any other hospital's list has no revocation that the hub had lost.
         is_lost = record.copy_state == "lost"
         self._memberships.resolve_removals(command.revocations if is_lost else RevocationList())
