@@ -34,11 +34,11 @@ def _keep_closed_runs(interrupt_runs, results):
         interrupt_runs(results)
 
 
-def _show_uncommitted_closure(prepare_status, reader, run, *arguments):
+def _show_uncommitted_closure(prepare_status, reader, run, *arguments, **options):
     if run.phase == Phase.CLOSED:
         closure = reader._credentials.sign("closure", encode(run.build_closure()))
         run = replace(run, phase=Phase.FINAL, closure=closure)
-    return prepare_status(reader, run, *arguments)
+    return prepare_status(reader, run, *arguments, **options)
 
 
 def _reply_without_signature(_, api, _caller, call, found, address=""):
