@@ -133,7 +133,7 @@ def network(create_module_cluster):
     ],
 )
 def test_a_restored_hub_keeps_an_outcome_although_b_reconnects_first(network, steps, outcome):
-    rika = network.rika
+    rika, profile_path = network.rika, network.cluster.get_profile_path("rika")
     request = rika.submit_request(build_source())
     for step in steps:
         if step is None:
@@ -145,11 +145,13 @@ def test_a_restored_hub_keeps_an_outcome_although_b_reconnects_first(network, st
     with network.pause_hospital(A):
         network.restore_hub(backup_paths)
         network.wait_until_synced(B)
-        if outcome == "rejected":
-            # A may hold the veto of an earlier withdrawal.
+        try:
+            with connect(profile_path, timeout_seconds=5 + REFUSAL_SECONDS) as client:
+                assert client.get_request(request.id).state == outcome
+        except UnavailableError:
+            # B had not yet stored the outcome, and A may hold the veto of an earlier withdrawal.
+            assert outcome == "rejected"
             network.assert_absence(A, lambda client: client.get_request(request.id))
-        else:
-            assert rika.get_request(request.id).state == outcome
     network.wait_until_synced(A)
     assert rika.get_request(request.id).state == outcome
     if outcome == "integrated":
