@@ -10,7 +10,9 @@ The cleanup of `cluster up` began after the directory had been provisioned.
 
 **Fix.** `run_command` exits with 130 for every command. `LocalCluster.provision` deletes its files if it does not finish.
 
-**What remains.** Python itself prints a traceback until it has imported the entry point. One of about 110 interruptions at
-random times was lost, and the cluster started. It did not repeat, and its cause is unknown.
+**A lost interrupt.** Of about 260 interruptions at random times, 3 were ignored, and the cluster started. NumPy discards a `KeyboardInterrupt`
+while it casts or iterates over an array of texts, which the generator of diagnosis codes did. It now does both in Python, with the same codes and frequencies.
 
-**Test.** `test_sigint_during_cluster_up_leaves_no_traceback_and_no_files` in `tests/cli/test_lost_signals.py`.
+**What remains.** Python itself prints a traceback until it has imported the entry point.
+
+**Tests.** `test_sigint_during_cluster_up_leaves_no_traceback_and_no_files` and `test_generation_of_rows_discards_no_interrupt` in `tests/cli/test_lost_signals.py`.

@@ -39,6 +39,30 @@ signal.signal(signal.SIGINT, signal.default_int_handler)
 sys.addaudithook(send_signal)
 main()
 """
+# Prints how many interruptions of load_catalog, one after each further millisecond, were lost.
+INTERRUPTS_IN_LOAD_CATALOG = """
+import contextlib, signal
+from riverbend.synthetic.catalog import load_catalog
+
+def raise_interrupt(*_):
+    global is_raised
+    is_raised = True
+    raise KeyboardInterrupt
+
+load_catalog(0)
+signal.signal(signal.SIGALRM, raise_interrupt)
+lost_count = 0
+for milliseconds in range(1, 61):
+    is_raised = False
+    with contextlib.suppress(KeyboardInterrupt):
+        signal.setitimer(signal.ITIMER_REAL, milliseconds / 1000)
+        load_catalog.__wrapped__(0)
+        signal.signal(signal.SIGALRM, signal.SIG_IGN)
+        lost_count += is_raised
+    signal.setitimer(signal.ITIMER_REAL, 0)
+    signal.signal(signal.SIGALRM, raise_interrupt)
+print(lost_count)
+"""
 
 
 @pytest.mark.parametrize("signal_number", [2, 15])
@@ -62,3 +86,8 @@ def test_sigint_during_cluster_up_leaves_no_traceback_and_no_files(tmp_path, eve
     assert "Traceback" not in process.stderr
     assert process.returncode == 130
     assert not list(tmp_path.iterdir())
+
+
+def test_generation_of_rows_discards_no_interrupt():
+    command = [sys.executable, "-c", INTERRUPTS_IN_LOAD_CATALOG]
+    assert subprocess.check_output(command, text=True) == "0\n"

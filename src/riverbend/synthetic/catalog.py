@@ -72,14 +72,15 @@ def _list_diagnoses() -> list[dict[str, str]]:
     used_categories = {diagnosis["code"][:3] for diagnosis in diagnoses}
     categories = [f"{letter}{number:02}" for letter in "ABDGHJKLMNRST" for number in range(95)]
     categories = [category for category in categories if category not in used_categories]
-    chosen_categories = random.choice(categories, _RARE_CATEGORY_COUNT, replace=False)
+    chosen_categories = random.choice(categories, _RARE_CATEGORY_COUNT, replace=False).tolist()
     suffixes = ("0", "1", "2", "3", "8", "9", "10", "89")
     codes = [f"{category}.{suffix}" for category in chosen_categories for suffix in suffixes]
     weights = compute_zipf_weights(DIAGNOSIS_COUNT - len(diagnoses), offset=100) * _RARE_WEIGHT
-    for rank, (code, weight) in enumerate(zip(random.permutation(codes), weights, strict=False)):
+    codes = random.permutation(codes).tolist()
+    for rank, (code, weight) in enumerate(zip(codes, weights, strict=False)):
         diagnoses.append(
             {
-                "code": str(code),
+                "code": code,
                 "weight": str(weight),
                 "course": "chronic" if rank % 4 == 0 else "acute",
                 "group": "other",
@@ -112,12 +113,18 @@ def load_catalog(variant: int) -> Catalog:
     diagnoses = _list_diagnoses()
     fields = {key: np.array([diagnosis[key] for diagnosis in diagnoses]) for key in diagnoses[0]}
     random = np.random.default_rng(variant)
-    weights = fields["weight"].astype(float)
+    # NumPy discards a KeyboardInterrupt while it casts or iterates over an array of texts.
+    weights, min_ages, max_ages, admission_percents = (
+        np.array([float(diagnosis[key]) for diagnosis in diagnoses])
+        for key in ("weight", "min_age", "max_age", "admission_percent")
+    )
     if variant:
         weights = weights ** random.uniform(0.7, 1.3) * random.lognormal(0, 0.9, len(weights))
-    min_ages, max_ages = fields["min_age"].astype(int), fields["max_age"].astype(int)
+    sexes = fields["sex"]
+    groups = np.array([GROUPS.index(group) for group in fields["group"].tolist()])
+    cardiometabolic_groups = list(map(GROUPS.index, CARDIOMETABOLIC_GROUPS))
     strata_weights = [
-        weights * ((min_ages <= age) & (age <= max_ages) & np.isin(fields["sex"], ("", sex)))
+        weights * ((min_ages <= age) & (age <= max_ages) & ((sexes == "") | (sexes == sex)))
         for age in AGE_BAND_STARTS
         for sex in "FM"
     ]
@@ -128,11 +135,11 @@ def load_catalog(variant: int) -> Catalog:
     procedure_codes, procedure_tables = _build_procedures(random)
     return Catalog(
         diagnosis_codes=tuple(fields["code"].tolist()),
-        groups=np.array([GROUPS.index(group) for group in fields["group"]]),
-        admission_probabilities=fields["admission_percent"].astype(np.float32) / 100,
+        groups=groups,
+        admission_probabilities=admission_percents.astype(np.float32) / 100,
         acute_tables=build_tables(fields["course"] == "acute"),
         chronic_tables=build_tables(fields["course"] == "chronic"),
-        cardiometabolic_tables=build_tables(np.isin(fields["group"], CARDIOMETABOLIC_GROUPS)),
+        cardiometabolic_tables=build_tables(np.isin(groups, cardiometabolic_groups)),
         respiratory_tables=build_tables(fields["group"] == "respiratory"),
         procedure_codes=procedure_codes,
         procedure_tables=procedure_tables,
