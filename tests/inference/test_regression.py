@@ -473,3 +473,12 @@ def test_only_a_model_has_rounds():
     request = {**REQUEST, "model": None, "max_rows_per_patient": 1}
     with pytest.raises(InvalidRequestError, match="cannot start with _fit_"):
         load_request_draft(request | {"parameters": {FIT_ROUND: {"type": "int", "values": [2]}}})
+
+
+def test_a_cox_fit_raises_a_limit_that_only_its_last_round_would_detect():
+    """The count of patients who outlast the limit is near the noise of the earlier rounds."""
+    frame = models.generate_weibull_patients(5_000, 1, 0.2, np.random.default_rng(0))
+    statistic, plan = compile_model("cox", models.WEIBULL_FORMULA, models.WEIBULL_SQL)
+    sums = ReferenceSums(build_design(statistic), frame)
+    failures = [run_fit(statistic, plan, sums, 15, 1, seed).failure or "" for seed in range(40)]
+    assert failures == [""] * 40

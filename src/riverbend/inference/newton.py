@@ -53,9 +53,7 @@ def plan_round(design: Design, rounds: Sequence[Round]) -> dict[str, str]:
         information = pooled.estimate_information(1.5 * math.sqrt(design.feature_count))
         step = correct_step(pooled, information, compute_shrunk_step(pooled, information))
         coefficients = pooled.last.coefficients + step
-        mean_limit = max(
-            _raise_mean_limit(pooled, len(rounds) == 1), _find_affordable_limit(design, rounds[0])
-        )
+        mean_limit = _choose_mean_limit(pooled, rounds)
         if (profile := pooled.last.profile) and (baseline := pooled.last.baseline):
             factors = profile.hazard_factors * np.exp(-profile.drifts @ step[1:])
             baseline = baseline._replace(
@@ -147,9 +145,24 @@ def _find_affordable_limit(design: Design, first: Round) -> float:
     return min(_NEGLIGIBLE_NOISE * math.sqrt(_count_events(design, first)) / noise, _MAX_MEAN_LIMIT)
 
 
-def _raise_mean_limit(pooled: PooledRounds, is_first_round: bool) -> float:
+def _choose_mean_limit(pooled: PooledRounds, rounds: Sequence[Round]) -> float:
+    """Return the mean limit of the round that follows `rounds`."""
+    design, is_first_round = pooled.design, len(rounds) == 1
+    affordable_limit = _find_affordable_limit(design, rounds[0])
+    # Once a limit has had to rise, a count needs less evidence.
+    has_risen = pooled.last.mean_limit >= 3 * design.get_range(design.formula.outcome)[1]
+    limit = _raise_mean_limit(pooled, is_first_round, 1 if has_risen else _LIMITED_DEVIATIONS)
+    if pooled.last.profile and len(rounds) == design.model.round_count - 1:
+        # The last round detects a count that the earlier ones barely show, when no round is left
+        # to remove it. So less evidence suffices too if that round's noise stays negligible.
+        raised_limit = _raise_mean_limit(pooled, is_first_round, 1)
+        if raised_limit <= affordable_limit * design.last_epsilon_ratio:
+            limit = raised_limit
+    return max(limit, affordable_limit)
+
+
+def _raise_mean_limit(pooled: PooledRounds, is_first_round: bool, deviation_count: float) -> float:
     """Return a mean limit at which the count of limited patients should vanish in its noise."""
-    max_outcome = pooled.design.get_range(pooled.design.formula.outcome)[1]
     if (item := Sum("limited")) not in pooled.design.sums:
         return 1
     limit, count, deviation = (
@@ -162,8 +175,6 @@ def _raise_mean_limit(pooled: PooledRounds, is_first_round: bool) -> float:
         # That round's hazard is too low to limit anyone, so the share with an event predicts it.
         event_share = np.clip(_count_events(pooled.design, pooled.last) / patient_count, 0, 1)
         count = patient_count * event_share**4 / math.e
-    # Once a limit has had to rise, a count needs less evidence.
-    deviation_count = _LIMITED_DEVIATIONS if limit < 3 * max_outcome else 1
     if count < max(deviation_count * deviation, 0.5):
         return limit
     # If the model holds, the share of limited patients falls exponentially with the limit.

@@ -117,6 +117,8 @@ class Design:
     levels: dict[str, list[Scalar]]
     # Whether it is a linear or Poisson model of Riverbend 0.4, whose rounds have fewer sums.
     is_outdated: bool = False
+    # The epsilon of the last round, as a multiple of the first round's.
+    last_epsilon_ratio: float = 1
 
     @cached_property
     def covariates(self) -> list[Covariate]:
@@ -271,7 +273,10 @@ def build_design(statistic: Statistic) -> Design:
         check_count(len(values), f"the number of levels of {name}", MAX_COEFFICIENT_COUNT + 1, 2)
     is_outdated = model.family == "poisson" and statistic.version == 4
     is_outdated |= model.family == "linear" and model.round_count == 1
-    design = Design(model, formula, statistic.bounds, levels, is_outdated)
+    epsilons = split_epsilon(statistic, 10**9)
+    design = Design(
+        model, formula, statistic.bounds, levels, is_outdated, epsilons[-1] / epsilons[0]
+    )
     check_count(len(design.covariates), "the number of coefficients", MAX_COEFFICIENT_COUNT)
     _check_response(design)
     return design
