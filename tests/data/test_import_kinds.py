@@ -183,9 +183,9 @@ AMBIGUOUS_EXPORTS = {
     "code case": (TEXT, create_csv("E11.9", "e11.9"), VERBATIM, ["E11.9", "e11.9"]),
     "ICD-9 external cause": (
         f"{ICD10}, allows_other_text = true",
-        {"a": create_csv("E8490"), "b": create_table(["4019"])},
-        VERBATIM,
-        ["4019", "E8490"],
+        {"a": create_csv("E8490", "E119", "E871"), "b": create_table(["4019"])},
+        {"values": {"value": {"E8490": "E849.0", "E871": "E87.1"}}},
+        ["4019", "E11.9", "E849.0", "E87.1"],
     ),
     "code dots": (
         TEXT,
@@ -296,6 +296,12 @@ def test_export_that_has_lost_information_is_refused(
 def test_patient_is_neither_split_nor_merged(import_parts, first, second, options, expected_count):
     rows = import_parts(AGE, {"a": first, "b": second}, **options)
     assert len(rows["person"].unique()) == expected_count
+
+
+def test_advice_on_an_icd9_code_keeps_the_dots_of_other_codes(import_parts):
+    with pytest.raises(InvalidRequestError, match="with its dot") as raised:
+        import_parts(f"{ICD10}, allows_other_text = true", create_csv("E871", "E119", "4019"))
+    assert "verbatim_columns" not in str(raised.value)
 
 
 def test_distant_row_settles_an_ambiguous_value(import_parts, monkeypatch):

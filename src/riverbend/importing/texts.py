@@ -150,8 +150,8 @@ class TextParser:
         if is_ambiguous.true_count and self._evidence.table.count_facts(_list_icd9_facts):
             cause = (
                 "may be a code of ICD-10, or an external cause of ICD-9, whose dot follows the "
-                "fourth character; in a mapping, list the column in verbatim_columns, or translate "
-                f"the code under [values.{column.name}]"
+                "fourth character; export the codes with their dots, or give each such code with "
+                f"its dot under [values.{column.name}] in a mapping"
             )
             texts = problems.reject_texts(texts, is_ambiguous, cause, is_ambiguous=True)
         if column.import_rules.allows_other_text:
