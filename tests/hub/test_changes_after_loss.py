@@ -221,3 +221,15 @@ def test_only_a_loss_of_both_copies_after_its_admission_bars_a_lost_run(
             network.call(call)
     else:
         assert network.call(call).state == "running"
+
+
+@pytest.mark.xfail(strict=True, raises=ConflictError, reason="loss_digest covers every hospital")
+def test_a_later_loss_of_an_unrelated_hospital_does_not_bar_a_lost_run(network):
+    network.a.append_loss()
+    run = network.sign_run()
+    loss_digest = network.submit_run(run).loss_digest
+    network.restore("before the run")
+    network.c.append_loss()
+    network.sync("abc")
+    call = hub_calls.SubmitRun(run, was_admitted=True, loss_digest=loss_digest)
+    assert network.call(call).state == "running"

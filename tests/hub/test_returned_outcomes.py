@@ -72,3 +72,26 @@ def test_a_veto_outranks_the_rejection_that_follows_it_in_one_report(pending_net
     assert network.get_request_state() == "withdrawn"
     restore_hub(network, "empty")
     assert network.get_request_state() == "withdrawn"
+
+
+@pytest.mark.parametrize("has_outcome", [False, True])
+def test_the_veto_of_a_rejection_shows_the_outcome_only_if_that_was_stored(
+    pending_network, has_outcome
+):
+    network = pending_network
+    network.a.decide("approve")
+    backup = network.hub.create_backup()
+    network.a.decide("reject")
+    network.b.pull_work()
+    network.b.requests[network.request_id] = hub_calls.ReturnedRequest(network.request, 0)
+    assert network.get_request_state() == "rejected"
+    if has_outcome:
+        network.b.fetch_outcome()
+    network.restore(backup)
+    network.sync("bc")
+    network.hub.run_for(6)
+    if has_outcome:
+        assert network.get_request_state() == "rejected"
+    else:
+        with pytest.raises(UnavailableError, match="a has not connected"):
+            network.get_request_state()

@@ -199,6 +199,7 @@ OTHER_LIMITS = [
     (_LAST_DATE, "WHERE year(start) = 2018 AND last <= DATE '2020-12-31'"),
     (_LAST_DATE, "WHERE year(last) <= 2020"),
     (_LAST_DATE, f"WHERE NOT EXISTS (FROM {VISITS} AND admit_date > DATE '2020-12-31')"),
+    (_LAST_DATE, f"WHERE NOT EXISTS (FROM {VISITS} AND admit_date > DATE '2029-12-31')"),
     # A patient whose last row is later has no row within these windows.
     *(
         (FOLLOW_UPS[name].replace(" WHERE admit_date", f" WHERE {test} AND admit_date"), "")

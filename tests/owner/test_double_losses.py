@@ -399,3 +399,26 @@ def test_only_a_backup_from_before_a_loss_entry_proves_no_rollback_of_the_hub(
 ):
     copies = recovery.Copies(own_state, 9, 9, hub_state, 5, 2, has_own_loss, has_hub_loss=True)
     assert copies.lacks_receipts() == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="either branch may be the later one")
+def test_a_backup_of_an_abandoned_history_with_a_loss_needs_no_further_confirmation(harness):
+    def confirm_budget():
+        harness.owner.confirm_budget(9 * UNIT)
+        harness.owner.decide(harness.owner.request_id, "approve")
+
+    backup, hub_backup = harness.owner.copy(), list(harness.receipts)
+    lose_both_copies(harness)
+    confirm_budget()
+    harness.run_session()
+    abandoned_backup = harness.owner.copy()
+    harness.restore_hub(hub_backup)
+    harness.restore_hospital(backup)
+    harness.run_session()
+    harness.owner.set_data_owner(*DATA_OWNER)
+    confirm_budget()
+    harness.release_partial("later", UNIT)
+    harness.restore_hospital(abandoned_backup)
+    harness.run_session()
+    harness.owner.publish_dataset("b")
+    assert harness.owner.hold("run") == "held"

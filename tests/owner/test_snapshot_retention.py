@@ -126,3 +126,17 @@ def test_an_upload_without_space_replaces_only_an_idle_one(harness, monkeypatch)
     write_chunk(second_id)
     assert harness.store.list_staged_ids() == [second_id]
     assert len(harness.store.list_stored_ids()) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=ConflictError, reason="its client may yet publish it")
+def test_a_complete_upload_of_a_killed_client_does_not_block_the_next_import(harness, monkeypatch):
+    def check_free_space(_directory, _byte_count):
+        if harness.unpublished_id in harness.store.list_stored_ids():
+            raise ConflictError("too little free space")
+
+    monkeypatch.setattr(snapshots, "check_free_space", check_free_space)
+    harness.install_snapshot(harness.current_id)
+    harness.install_snapshot(harness.unpublished_id)
+    harness.run_pass(600)
+    asyncio.run(harness.store.write_chunk(WriteSnapshotChunk("a" * 64, "a", 0, b"rows")))
+    assert harness.store.list_staged_ids() == ["a" * 64]

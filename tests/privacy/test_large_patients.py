@@ -112,6 +112,34 @@ def test_answer_time_does_not_reveal_the_largest_patient_on_starved_cores():
     assert compute_accuracy(list_log_ratios(PAIR_CASE._replace(slowdown=10), "tuned", 20)) < 0.61
 
 
+@pytest.mark.parametrize(
+    "shares_cores",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only the CPU time is noised"
+            ),
+        ),
+    ],
+)
+def test_a_scan_that_waits_past_its_padding_hides_its_duration(shares_cores):
+    def measure_wait(seed, cpu_seconds):
+        hospital = HospitalModel(seed)
+        hospital.slowdowns = dict.fromkeys(hospital.workers, 10)
+        hospital.shares_cores = shares_cores
+        work = hospital.submit_run(create_unmeasured_statistic(0.06, 1), cpu_seconds)
+        hospital.run_for(30)
+        return hospital.get_wait(work)
+
+    # Her 6 ms take 60 ms on these cores, which equals the estimate for one patient.
+    waits, waits_with_patient = (
+        [measure_wait(seed, cpu_seconds) for seed in range(40)] for cpu_seconds in (0.5, 0.506)
+    )
+    assert np.mean(np.less.outer(waits, waits_with_patient)) < 0.61
+
+
 def test_forty_statistics_do_not_reveal_a_covered_patient():
     assert compute_accuracy(list_log_ratios(PAIR_CASE, "tuned", 20, statistic_count=40)) < 0.61
 
