@@ -12,4 +12,4 @@ The hospital adopts the hub's branch, and repeats the backup's rejections and re
 
 **What remains.** If the backup's branch has a `LossEntry` too, which takes two double losses, a confirmation is still needed. That branch may be the later one, and a dishonest hub must not take its records back.
 
-**Test.** `test_a_backup_of_an_abandoned_history_needs_no_second_confirmation` in `tests/owner/test_double_losses.py`.
+**Test.** `test_a_backup_of_an_abandoned_history_needs_no_second_confirmation` in `tests/owner/test_double_losses.py`. `test_a_backup_of_an_abandoned_history_with_a_loss_needs_no_further_confirmation` is the expected failure.

@@ -23,7 +23,7 @@ sees the same difference. Counting the wait as an overrun would let other progra
 noise of finite width. One count of overruns per dataset would bound it, but then one researcher's overruns would make every statistic miss its deadline.
 
 **Tests.** `test_waits_outside_the_scan_do_not_change_the_time_of_a_long_job` in `tests/privacy/test_large_patients.py`, which has
-an expected failure for each of those two.
+an expected failure for starved cores, and one for an overloaded node with `shares_cores`.
 
 ## A later attempt: noise for the slowed time
 

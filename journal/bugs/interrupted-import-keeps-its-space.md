@@ -11,4 +11,4 @@ An upload that lacks space also deletes the other incomplete ones that have been
 
 **Limit.** A complete upload stays if its client is killed, cannot reach the replica, or fails in the publication itself, whose outcome can be unknown. It is deleted after 70 minutes, or while rows are lost by the operator's `discard_snapshot`.
 
-**Tests.** `test_an_interrupted_import_deletes_its_upload` in `tests/cli/test_snapshot_commands.py`, and `test_an_upload_without_space_replaces_only_an_idle_one` in `tests/owner/test_snapshot_retention.py`.
+**Tests.** `test_an_interrupted_import_deletes_its_upload` in `tests/cli/test_snapshot_commands.py`, and `test_an_upload_without_space_replaces_only_an_idle_one` in `tests/owner/test_snapshot_retention.py`. The test after it is the limit's expected failure.

@@ -27,4 +27,7 @@ Among 1,000 mutated tables one had no possible start, and raised an OverflowErro
 **Limits.** A condition that reads no date of the end's table remains a [choice of cohort](life-table-filter-on-a-copy.md), and so does a count of distinct dates or years. The proof is not required of a time that is a stored
 number, whose start and end are one row's, or that is the first of `admit_date + length_of_stay`. The two earlier checks still apply to those, and they stay because a request of an earlier release may have no schema.
 
-**Tests.** `tests/inference/test_limited_keys.py`.
+**What remains (open).** An independent model reviewer tried those times in process. A length of stay under `start + days <= DATE '2020-12-31'` or `days % 30 = days` is accepted, and so is a calendar limit on a first discharge.
+Each drops later times without a notice. The bias was not measured, and no fix has been tried.
+
+**Tests.** `tests/inference/test_limited_keys.py`. The expected failures are in `tests/inference/test_unproved_limits.py`.

@@ -52,3 +52,23 @@ A model that wrote none of these changes compared each with what it replaced, by
 | `test_early_debits.py` | As strict. A restore with an import now declines by design. The two deliberate bugs also disable that guard, and disabling it alone causes no second value, as a run showed. |
 | [Unreachable receipts, the threshold secret and replaced founders](scenarios-depend-on-drawn-policy.md) | As strict. Each establishes a precondition, and keeps its assertions. |
 | A returned closure | Weaker: under zCDP it accepted any positive reserve. It now sets the basic accountant, and requires the run's epsilon again. |
+
+## A second independent check
+
+Another model, which wrote none of them, read every change of an existing test from 0e40c78b to ffda466f. No existing test was marked as an expected failure.
+
+| Change | Verdict |
+|---|---|
+| The refusal of an import whose earlier row counts are unknown had lost its test. | Repaired. The new test fails if that refusal is disabled, as a run showed. |
+| The checker's excuse for a lost key was wider than the docs. | Repaired. The new history fails without the condition on a kept debit, as a run showed. |
+| An outage had become failing read barriers, in place of clients that do not call. | Partly repaired. The client now [protects a waiting call](client-outage-reorders-reservations.md), which a cluster test checks. The hub alone no longer keeps that order, and a new call has an expected failure. |
+| `test_a_restored_hub_keeps_an_outcome_although_b_reconnects_first` accepts a refusal or the right outcome. | Weaker, since it no longer requires the refusal if the outcome was not stored. `test_the_veto_of_a_rejection_shows_the_outcome_only_if_that_was_stored` now requires each answer under its condition. |
+| A valid life table's date moved from 2029 to 2030. | Right, since the schema allows dates in 2030. The earlier date had no case, and is now among the refused tables. |
+| The refusal of a life table is matched by other words, and `limited_keys` has pairs. | As strict. Three tests also require the SQL that the refusal names. |
+| `upper(diagnosis_code)` under a key's name is expected to be refused. | Right, since accepting it gave a wrong count. `sex` covers the accepted case. |
+| The hub's request for a reservation is a `ConflictError`. | Stricter. The refusal must be final, and a delayed copy stays refused. The expected failure fails as before. |
+| Snapshot damage is written only to `age`. | As strict for new snapshots, which have no tree. This test no longer damages a tree. |
+| Stored releases need trees only before importer 5, and the test of tree chunks writes the earlier forms. | As strict for 0.1 to 0.4 |
+| A publication after a restore from a backup of 0.1 passes `allow_shrink`. | As strict. It is a documented step, and another test requires the refusal without it. |
+| Two deliberate bugs also disable the returned outcome, and one passes keyword arguments. | As strict. They require the same violations. |
+| The console's tests | Stricter. One moves the two hospitals to zCDP in turn, and keeps its assertion. |

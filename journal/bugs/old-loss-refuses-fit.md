@@ -13,3 +13,4 @@ A position would not do, since two restores from one backup put their entries at
 **What remains.** The digest covers all hospitals, so that it costs nothing for each run. If another hospital's double loss follows the admission, or such a hospital is absent from an erased hub, an old loss counts again. So it does if the client could not write the digest.
 
 **Test.** `test_only_a_loss_of_both_copies_after_its_admission_bars_a_lost_run` in `tests/hub/test_changes_after_loss.py`, and `test_fit_whose_lost_round_is_refused_gives_way_to_a_new_one` in `tests/cli/test_run_recovery.py`.
+`test_a_later_loss_of_an_unrelated_hospital_does_not_bar_a_lost_run` in the first file is the expected failure.

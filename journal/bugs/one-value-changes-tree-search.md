@@ -18,6 +18,7 @@ A tree whose shape follows from the domain was not built: a search would still r
 | The statistic that lost most | 4.1 | 6.0 |
 
 A statistic that only tests ranges loses more. Twenty such filters over 7.5 million rows took 25 ms, against the tester's 10.5 to 16. The Burst's arrays take 74 GB by calculation, and 28 of its hospitals hold all their segments.
+An independent model reviewer alternated ten counts under one range test between the earlier forms and these, on 4 million visits. They took 1.1 to 2.4 times the CPU time, and at most 1.5 ms.
 An earlier snapshot keeps its trees until a new import.
 
 **Test.** `test_one_outlier_changes_the_length_of_no_array` in `tests/privacy/test_storage_thresholds.py`.

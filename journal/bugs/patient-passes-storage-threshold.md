@@ -24,6 +24,7 @@ One synthetic segment of 8 million visits was written in each way. A time is the
 All plain would be simpler, but by calculation the Burst's arrays would take 89 GB, or eight more of its hospitals would have to divide their segments.
 
 **Cost.** The `visits` rows take 17% more memory and disk, and the Burst's arrays by calculation 76 GB instead of 70, since `cluster up` lets 25 of its hospitals hold all their segments instead of 29. With all 29 it would be 82 GB.
+An independent model tester's file with constant codes and no NULLs took 64 MiB instead of 37, or 73% more.
 An open text column with few values takes 2 bytes per row, and a count over 4 million of them up to 0.7 ms more.
 Synthetic `omop` rows took 47 bytes instead of 30 without the trees, and the same CPU time. Nominal sizes, p and margins are unchanged. A statistic that reads a nullable column with few NULLs can take
 longer: one of the 121 went from 3.5 to 6.6 ms.
