@@ -25,3 +25,6 @@ aggregate's argument is 0 or NULL, and the definition of a flag. A test that onl
 **Cost.** An approved request of an earlier release with such a condition is refused before its run. A misspelled value of a parameter that is compared with a label inside an `OR` is accepted.
 
 **Tests.** `tests/query/test_exclusive_texts.py`, and `test_a_parameter_must_match_a_text_that_the_sql_writes` in `tests/query/test_unmatched_conditions.py`.
+
+**Open.** An independent model tester of SQL showed that a misspelled label in a subquery's flag of 0 and 1 is charged and counts 0. The check follows only Boolean columns to their definitions, and no aggregate on the right of an outer join.
+No fix has been tried. `test_a_misspelled_label_in_an_integer_flag_is_refused` in `tests/query/test_exclusive_texts.py` is the expected failure.

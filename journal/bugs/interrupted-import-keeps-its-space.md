@@ -9,6 +9,7 @@ An upload that lacks space also deletes the other incomplete ones that have been
 
 **Rejected.** A salt that follows from the current publication passed both of the tester's scripts. But a replica that misses the repetition would show whether the rows had changed since the first attempt, and privacy precedes availability.
 
-**Limit.** A complete upload stays if its client is killed, cannot reach the replica, or fails in the publication itself, whose outcome can be unknown. It is deleted after 70 minutes, or while rows are lost by the operator's `discard_snapshot`.
+**Limit.** A complete upload stays if its client is killed, cannot reach the replica, or fails in the publication itself, whose outcome can be unknown. It is deleted after 70 minutes, or while rows are lost by the operator's `discard_snapshot`. A second Ctrl-C during the deletion has the same effect, as a later tester showed, so the refusal for space names that call.
+An upload that cannot fit still deletes an idle one that would. The message of the deleted one says to repeat its import.
 
 **Tests.** `test_an_interrupted_import_deletes_its_upload` in `tests/cli/test_snapshot_commands.py`, and `test_an_upload_without_space_replaces_only_an_idle_one` in `tests/owner/test_snapshot_retention.py`. The test after it is the limit's expected failure.

@@ -119,13 +119,15 @@ def test_an_upload_without_space_replaces_only_an_idle_one(harness, monkeypatch)
 
     monkeypatch.setattr(snapshots, "check_free_space", check_free_space)
     write_chunk(first_id := "a" * 64)
-    with pytest.raises(ConflictError):
+    with pytest.raises(ConflictError, match=r"dataset snapshots.*discard_snapshot"):
         write_chunk(second_id := "b" * 64)
     assert harness.store.list_staged_ids() == [first_id]
     harness.now += 2
     write_chunk(second_id)
     assert harness.store.list_staged_ids() == [second_id]
     assert len(harness.store.list_stored_ids()) == 3
+    with pytest.raises(UnavailableError, match="repeat the import"):
+        asyncio.run(harness.store.write_chunk(WriteSnapshotChunk(first_id, "a", 4, b"rows")))
 
 
 @pytest.mark.xfail(strict=True, raises=ConflictError, reason="its client may yet publish it")

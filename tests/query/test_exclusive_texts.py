@@ -108,3 +108,19 @@ def test_a_condition_that_a_text_passes_is_accepted(template, condition):
 )
 def test_tests_of_different_rows_are_independent(sql):
     check_sql(sql)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no flag is resolved")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT sum(flag) FROM (SELECT {} AS flag FROM visits)",
+        "SELECT sum(coalesce(flag, 0)) FROM visits LEFT JOIN "
+        "(SELECT patient_id, max({}) AS flag FROM visits GROUP BY 1) USING (patient_id)",
+    ],
+)
+def test_a_misspelled_label_in_an_integer_flag_is_refused(sql):
+    flag = "CASE WHEN if(age < 65, 'adult', 'senior') = '{}' THEN 1 ELSE 0 END"
+    check_sql(sql.format(flag.format("senior")))
+    with pytest.raises(InvalidRequestError):
+        check_sql(sql.format(flag.format("Senior")))

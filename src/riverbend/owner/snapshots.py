@@ -272,7 +272,10 @@ class SnapshotStore:
             with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
                 # Without holes, verifying a file takes no more time or memory than its upload.
                 if chunk.offset > (size := file.seek(0, os.SEEK_END)):
-                    raise OSError(f"offset {chunk.offset} is past the {size} bytes of {path.name}")
+                    raise OSError(
+                        f"offset {chunk.offset} is past the {size} bytes of {path.name}. An idle "
+                        "upload is deleted if another needs its space, so repeat the import"
+                    )
                 check_free_space(self._directory, chunk.offset + len(chunk.data) - size)
                 file.seek(chunk.offset)
                 file.write(chunk.data)
@@ -290,7 +293,10 @@ class SnapshotStore:
         except (ConflictError, OSError) as error:
             await self.remove_staged_files(chunk.snapshot_id)
             if isinstance(error, ConflictError):
-                raise
+                raise ConflictError(
+                    f"{error}. If `riverbend dataset snapshots` lists the unpublished upload of "
+                    "an interrupted import, the Python client's discard_snapshot deletes it"
+                ) from None
             # A concurrent upload or fetch may have installed the staging directory.
             if chunk.snapshot_id not in self._manifests:
                 raise UnavailableError(f"cannot store the snapshot: {error}") from None
