@@ -11,6 +11,6 @@ At a load average near 100, all 1,500 runs were complete, and the slowest took 7
 
 **Rejected.** A fixed limit on the wait admits a whole paid burst whose first scan is slower than that limit.
 
-**What remains.** Such a burst still starts slowly. Many answers for free runs or other datasets admit more paid runs than the estimate allows, until their queue is measured.
+**What remains.** Such a burst still starts slowly. Many answers for free runs or other datasets [admit more paid runs that allow reuse](paid-runs-admitted-at-free-rate.md) than the estimate allows, until their queue is measured.
 
 **Test.** `test_answers_that_pass_the_serial_estimate_end_its_delay` in `tests/hub/test_admission_control.py`.

@@ -60,8 +60,9 @@ class Hub:
         for _ in range(MAX_DELAYED_RUN_COUNT):
             assert isinstance(self.assess_run(), Undecided)
 
-    def assess_run(self, deadline_seconds=30, owners=("a", "b"), is_check=False):
+    def assess_run(self, deadline_seconds=30, owners=("a", "b"), is_check=False, allows_reuse=True):
         run = SimpleNamespace(
+            allows_reuse=allows_reuse,
             is_counted=not is_check,
             signed=encode(wrap_document(replace(build_run("id"), is_check=is_check))),
             run_id=next(self._sequences),
@@ -262,8 +263,8 @@ def test_a_run_counts_once_while_its_reply_or_its_hedged_copy_is_outstanding():
     assert hub.assess_run() is None
 
 
-def set_escrow_allowance(monkeypatch, allowance):
-    budget = BudgetStatus("a/visits", 2027, Policy(escrow_allowance=allowance))
+def set_escrow_allowance(monkeypatch, allowance, **fields):
+    budget = BudgetStatus("a/visits", 2027, Policy(escrow_allowance=allowance, **fields))
     monkeypatch.setattr("riverbend.hub.admission.find_budget", lambda *_: budget)
 
 
@@ -310,3 +311,35 @@ def test_answers_that_pass_the_serial_estimate_end_its_delay(monkeypatch, answer
     assert isinstance(hub.assess_run(), Undecided if is_delayed else type(None))
     hub.now += 10
     assert isinstance(hub.assess_run(), Undecided)
+
+
+@pytest.mark.parametrize(
+    "allows_reuse",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the hub cannot tell which runs are free"
+            ),
+        ),
+    ],
+)
+def test_charged_runs_are_not_admitted_at_the_rate_of_free_runs(monkeypatch, allows_reuse):
+    set_escrow_allowance(monkeypatch, 0)
+    hub = Hub()
+    hub.loads["a"] = OwnerLoad(serial_milliseconds=250)
+    hub.add_runs(200)
+    hub.assess_run()
+    hub.answer_runs(200, 0.75)
+    # The serial debits of these runs need 37.5 s, and the deadline is 30 s.
+    hub.add_runs(150)
+    assert hub.assess_run(allows_reuse=allows_reuse) is not None
+
+
+def test_a_budget_of_zero_delays_no_run(monkeypatch):
+    set_escrow_allowance(monkeypatch, None, budget=0)
+    hub = Hub()
+    hub.loads["a"] = OwnerLoad(serial_milliseconds=250)
+    hub.add_runs(150)
+    assert hub.assess_run(allows_reuse=False) is None

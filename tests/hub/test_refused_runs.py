@@ -106,3 +106,17 @@ def test_the_policy_of_an_absent_hospital_refuses_no_gaussian_run(network):
     network.sync("bc")
     choose_zcdp(network.b)
     assert network.read_run(network.start_run()).answers == ["pending", "pending"]
+
+
+def test_a_submission_outlasts_the_refusals_of_concurrent_copies(network):
+    call, refusal_counts = hub_calls.SubmitRun(network.sign_run()), [0]
+
+    async def call_hub(call):
+        if isinstance(call, hub_calls.SubmitRun) and refusal_counts[0] < 20:
+            refusal_counts[0] += 1
+            network.call(hub_calls.RefuseAttempts(network.request_id, "key"))
+        return send_call(network, call)
+
+    with pytest.raises(StopIteration) as stop:
+        RunSubmitter(call_hub).send_submission(call).send(None)
+    assert (stop.value.value.state, refusal_counts) == ("running", [20])

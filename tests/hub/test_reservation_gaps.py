@@ -133,7 +133,9 @@ def test_runs_past_the_spare_epsilon_of_a_fit_need_a_reservation(network, limit)
 
 
 def start_reusing_run(network, request_id, key, epsilon):
-    run = replace(build_run(request_id, key, epsilon), reuse="allowed")
+    run = replace(
+        build_run(request_id, key, epsilon), reuse="allowed", deadline_milliseconds=60_000
+    )
     return network.submit_run(network.rika.sign("run", encode(run)), is_key_new=True)
 
 
@@ -155,6 +157,22 @@ def test_run_that_may_be_free_waits_for_a_fit_only_if_its_own_epsilon_does_not_f
         assert start_reusing_run(network, other_id, f"free-{index}", 10).state == "running"
     with pytest.raises(ConflictError, match="an earlier fit") if is_checked else nullcontext():
         start_reusing_run(network, other_id, "large", 11)
+
+
+def test_only_the_runs_admitted_before_the_end_of_its_check_precede_a_fit(network):
+    network.submit_request("ab", max_runs=10)
+    other_id, rounds = network.integrate().request_id, integrate_model(network)
+    call = ReserveDebits(network.request_id, dict(rounds), DATASETS)
+    checked_call = replace(call, spare_epsilons=EpsilonTotals(10, 10))
+    network.call(call)
+    for key, next_call, expected in (
+        ("first", call, []),
+        ("second", checked_call, [2, 2]),
+        ("third", checked_call, [2, 2]),
+    ):
+        start_reusing_run(network, other_id, key, 1)
+        network.hub.run_for(RESERVATION_LEASE_SECONDS / 4)
+        assert [item.run_count for item in network.call(next_call).open_debits] == expected
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="each of them counts alone")

@@ -170,6 +170,25 @@ def test_keyed_margin_that_a_cap_has_ended_stays_ended(
     assert second.accuracy == first.accuracy or not has_stored_report
 
 
+def test_keyed_margin_without_progress_stays_ended(cluster, rika, owner, monkeypatch):
+    request, record_result = approve_request(cluster, rika), RefinementPlan.record_result
+    target = 2 * rika.quote_margin(request.id, 1).best_margins["n"]
+    target /= rika.execute_run(approve_request(cluster, rika).id).rows[0]["n"]
+
+    def record_no_progress(plan, *arguments):
+        record_result(plan, *arguments)
+        plan.stop_reason = "no_progress"
+
+    options = {"relative_margin": target, "idempotency_key": "table-3"}
+    with monkeypatch.context() as patch:
+        patch.setattr(RefinementPlan, "record_result", record_no_progress)
+        first = rika.execute_run(request.id, **options)
+    charge = get_charge(owner, request)
+    second = rika.execute_run(request.id, **options)
+    assert (second.run.id, get_charge(owner, request)) == (first.run.id, charge)
+    assert second.accuracy.stop_reason == "no_progress"
+
+
 def test_keyed_margin_whose_refinement_was_refused_stays_ended(cluster, rika, owner, monkeypatch):
     request, submit_run = approve_request(cluster, rika), AsyncClient._send_checked_run
     target = 2 * rika.quote_margin(request.id, 1).best_margins["n"]
@@ -565,6 +584,89 @@ def test_later_plain_run_takes_nothing_that_a_fit_has_reserved(cluster, rika, ow
         finally:
             owner.set_policy(DATASETS[0], researcher_cap="default")
     assert not fit.excluded and result.excluded == {"hospital-01": "researcher_cap"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reservation counts as its check")
+def test_repeated_plain_run_takes_nothing_that_a_fit_has_reserved(
+    cluster, rika, owner, monkeypatch
+):
+    request, other = approve_request(cluster, rika, **LOGISTIC), approve_request(cluster, rika)
+    cap = owner.get_spending(DATASETS[0]).by_researcher.get("rika", 0) + Decimal("1.2")
+    owner.set_policy(DATASETS[0], researcher_cap=cap)
+    wait_until(lambda: rika.list_datasets(DATASETS[:1])[0].budget.researcher_cap == cap)
+    submit_run, calls = AsyncClient.submit_run, []
+
+    async def submit_after_repeated_run(client, *arguments, **options):
+        if arguments[-1] == "a/2":
+            # A client that was killed while it waited leaves this reservation.
+            await client.call_hub(ReserveDebits(other.id, {"key": parse_epsilon("0.5")}, DATASETS))
+            execute_run = other_client.execute_run
+            calls.append(pool.submit(execute_run, other.id, epsilon="0.5", idempotency_key="key"))
+            await asyncio.to_thread(concurrent.futures.wait, calls, 20)
+        return await submit_run(client, *arguments, **options)
+
+    monkeypatch.setattr(AsyncClient, "submit_run", submit_after_repeated_run)
+    with cluster.connect("rika") as other_client, concurrent.futures.ThreadPoolExecutor() as pool:
+        try:
+            fit, result = rika.fit_model(request.id, fit_id="a"), calls[0].result()
+        finally:
+            owner.set_policy(DATASETS[0], researcher_cap="default")
+    assert not fit.excluded and result.excluded == {"hospital-01": "researcher_cap"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the calls share one reservation")
+def test_failed_call_keeps_the_reservation_of_a_concurrent_call_with_its_fit_id(
+    cluster, rika, monkeypatch
+):
+    request, other = approve_request(cluster, rika, **LOGISTIC), approve_request(cluster, rika)
+    submit_run, keys, reserved_epsilons = AsyncClient.submit_run, [], []
+
+    async def submit_after_failed_call(client, *arguments, **options):
+        keys.append(arguments[-1])
+        if keys == ["a/1", "a/2", "a/2"]:
+            raise UnavailableError("injected failure of the second call")
+        if keys == ["a/1", "a/2"]:
+            with pytest.raises(UnavailableError, match="injected"):
+                await client.fit_model(request.id, fit_id="a")
+            call = ReserveDebits(other.id, {"later": 1}, DATASETS)
+            debits = (await client.call_hub(call)).open_debits
+            reserved_epsilons.append(sum(item.epsilon_sum for item in debits))
+            await client.call_hub(replace(call, datasets=[]))
+        return await submit_run(client, *arguments, **options)
+
+    monkeypatch.setattr(AsyncClient, "submit_run", submit_after_failed_call)
+    rika.fit_model(request.id, fit_id="a")
+    assert reserved_epsilons[0] > 0
+
+
+@pytest.mark.parametrize("is_answered", [False, True])
+def test_fit_counts_a_run_that_was_admitted_during_its_check(
+    cluster, rika, owner, monkeypatch, is_answered
+):
+    request = approve_request(cluster, rika, **LOGISTIC)
+    # No other test has stored an answer to this SQL.
+    sql = f"{COUNT_SQL} WHERE age > {17 + is_answered}"
+    other = approve_request(cluster, rika, sql=sql, shared=True)
+    cap = owner.get_spending(DATASETS[0]).by_researcher.get("rika", 0) + Decimal("1.05")
+    owner.set_policy(DATASETS[0], researcher_cap=cap)
+    wait_until(lambda: rika.list_datasets(DATASETS[:1])[0].budget.researcher_cap == cap)
+    wait_for_earlier_runs, runs = AsyncClient._wait_for_earlier_runs, []
+
+    async def submit_run_after_wait(client, *arguments):
+        outcome = await wait_for_earlier_runs(client, *arguments)
+        if not runs:
+            runs.append(await client.submit_run(other.id, epsilon="0.3", reuse=True))
+            if is_answered:
+                await client.wait_for_result(runs[0].id)
+        return outcome
+
+    monkeypatch.setattr(AsyncClient, "_wait_for_earlier_runs", submit_run_after_wait)
+    try:
+        with pytest.raises(ConflictError, match="researcher_cap"):
+            rika.fit_model(request.id, fit_id="a")
+    finally:
+        owner.set_policy(DATASETS[0], researcher_cap="default")
+    assert get_charge(owner, request) == 0
 
 
 def test_fit_checks_its_rounds_again_once_its_lease_has_ended(cluster, rika, owner, monkeypatch):

@@ -205,7 +205,8 @@ class AccuracyClient(ResearcherClient):
                 failure = f"run {refined.run.id} excluded {format_exclusions(lost)}"
             else:
                 result = refined
-        if (is_refused or (plan.stop_reason == "unaffordable" and not failure)) and not has_ended:
+        is_limited = plan.stop_reason in ("unaffordable", "no_progress") and not failure
+        if (is_refused or is_limited) and not has_ended:
             last = steps[-1].run
             with (
                 advise_repetition(f"idempotency_key={key!r}"),

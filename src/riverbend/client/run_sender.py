@@ -209,7 +209,7 @@ class RunSender(RunReader):
                     await self._hub.call(replace(lease.call, datasets=[]), _RELEASE_TIMEOUT_SECONDS)
 
     async def _check_lease(
-        self, run: RunDocument, lease: Lease
+        self, run: RunDocument, lease: Lease, may_repeat: bool = True
     ) -> tuple[list[BudgetStatus], float | None]:
         """Wait for the earlier runs that could leave too little for those of lease.
 
@@ -219,7 +219,7 @@ class RunSender(RunReader):
             run, lease.call, lease.reservation
         )
         lease.call = replace(lease.call, rank=reservation.rank, silent_owners=silent_owners)
-        if is_fit := FIT_ROUND in run.parameters:
+        if FIT_ROUND in run.parameters:
             pricing, epsilons = (
                 await self._load_pricing(run.request_id),
                 lease.call.epsilons.values(),
@@ -229,7 +229,12 @@ class RunSender(RunReader):
                 for is_same_researcher in (False, True)
             ]
             lease.call = replace(lease.call, spare_epsilons=EpsilonTotals(*amounts))
-        if is_fit or silent_owners:
+            # Only this reply counts the runs that allow reuse and were admitted during the check.
+            reservation = lease.reservation = await self.call_hub(lease.call)
+            names = list_contested_datasets(pricing, reservation, list(epsilons))
+            if may_repeat and set(map(documents.get_owner, names)).difference(silent_owners):
+                return await self._check_lease(run, lease, may_repeat=False)
+        elif silent_owners:
             await self.call_hub(lease.call)
         return [status.budget for status in reservation.datasets], wait_end_time
 

@@ -12,7 +12,8 @@ from riverbend.protocol.encoding import decode
 from riverbend.protocol.hub_calls import Attempt
 from riverbend.system.errors import ConflictError, UnavailableError
 
-_MAX_ATTEMPT_COUNT = 5
+# Each refusal of a concurrent call with the same idempotency key can make one attempt stale.
+_MAX_ATTEMPT_COUNT = 100
 
 
 class RunSubmitter:

@@ -219,6 +219,8 @@ class AdmissionControl:
         # Far more open runs than it has reported are free, of another dataset or not computed yet.
         if (rank := min(rank, 2 * load.serial_run_count)) <= timely_count:
             rate = self._measure_delayed_rate(owner, load.serial_milliseconds / 1000)
+            # That rate is one of free runs, so it does not apply to a run that is always debited.
+            rate = rate if run.allows_reuse else 0.0
             answered_count = rate * DEADLINE_SHARE * run.deadline_milliseconds / 1000
             return (
                 Undecided() if max_rank > max(_UNTIMED_SERIAL_RUN_COUNT, answered_count) else None
@@ -246,7 +248,8 @@ class AdmissionControl:
         """Tell whether the reported escrow window of run's dataset at owner is 0."""
         dataset = decode_document(run.signed).datasets[run.owners.index(owner)]
         budget = find_budget(self._state, dataset)
-        return bool(budget and not compute_window(budget))
+        # A budget of 0 has that window too, but its runs are declined without a debit.
+        return bool(budget and budget.policy.budget and not compute_window(budget))
 
     def _assess_owner(
         self, owner: str, open_count: int, own_count: int, fair_count: int, run: Admission

@@ -96,6 +96,10 @@ class ReservedRunTable:
             known_rows = {}
         rank = min((row.rank for row in known_rows.values()), default=index)
         sequences = [row.last_sequence for row in known_rows.values()]
+        was_unchecked = any(row.spare_epsilons == EpsilonTotals() for row in known_rows.values())
+        if was_unchecked and command.spare_epsilons != EpsilonTotals():
+            # check_admission has let runs that allow reuse pass until now, so they precede the fit.
+            sequences = []
         last_sequence = max(sequences, default=self._runs.last_sequence)
         for run_id, epsilon in epsilons.items():
             fields = (command.researcher, command.request_id, epsilon, tuple(command.datasets))
