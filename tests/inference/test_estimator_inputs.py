@@ -16,6 +16,7 @@ from riverbend.inference.limited_keys import list_limited_keys
 from riverbend.inference.redundant_tests import list_redundant_tests
 from riverbend.inference.time_filters import TimeTrace
 from riverbend.model.request_file import load_request_draft
+from riverbend.model.run_schemas import select_schemas
 from riverbend.protocol.documents import RequestDocument
 from riverbend.query.syntax.parsing import parse_sql
 from tests.data.samples import SCHEMA
@@ -632,8 +633,33 @@ def test_a_complete_life_table_passes_the_check_and_the_dry_run():
         inference.estimate_mean(dry_run, "d", "d", "n")
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidRequestError, reason="it records no redundant tests")
-def test_an_earlier_request_may_have_an_upper_limit_that_drops_nobody(run_sql):
-    result = run_sql(select_rows("patients WHERE age <= 110", "age // 20"))
+NEW_IMPORT = pytest.param(
+    "second",
+    marks=pytest.mark.xfail(strict=True, raises=InvalidRequestError, reason="its schema is gone"),
+)
+
+
+def run_earlier_request(run_sql, sql, schema, publication_id):
+    """Return a result from the publication "first", read when the dataset has publication_id."""
+    result = run_sql(sql)
+    draft = result.request.draft
+    draft.statistic = msgspec.structs.replace(draft.statistic, version=4)
     result.request = msgspec.structs.replace(result.request, redundant_tests=msgspec.UNSET)
+    result.run_schemas = select_schemas({"a": (schema, publication_id)}, {"a": "first"})
+    return result
+
+
+@pytest.mark.parametrize("publication_id", ["first", NEW_IMPORT])
+def test_an_earlier_request_may_have_an_upper_limit_that_drops_nobody(run_sql, publication_id):
+    sql = select_rows("patients WHERE age <= 110", "age // 20")
+    result = run_earlier_request(run_sql, sql, SCHEMA, publication_id)
     assert inference.estimate_survival(result, "t", "d", "n").rows
+
+
+def test_a_narrower_schema_of_a_later_import_proves_no_limit_redundant(run_sql):
+    replace = msgspec.structs.replace
+    columns = tuple(replace(c, maximum=80) if c.name == "age" else c for c in SCHEMA.columns)
+    sql = select_rows("patients WHERE age <= 80", "age // 20")
+    result = run_earlier_request(run_sql, sql, replace(SCHEMA, columns=columns), "second")
+    with pytest.raises(InvalidRequestError, match="patients with a later time"):
+        inference.estimate_survival(result, "t", "d", "n")

@@ -1,5 +1,6 @@
 """A life table is refused if its SQL drops later times, through whichever rows or aggregates."""
 
+import contextlib
 import itertools
 import types
 
@@ -14,6 +15,7 @@ from riverbend.client.estimator_checks import LocalResult
 from riverbend.client.researcher import ResearcherClient
 from riverbend.inference.limited_keys import list_limited_keys
 from riverbend.model.request_file import load_request_draft
+from riverbend.model.run_schemas import RunSchemas
 from riverbend.model.schema import load_schema
 from riverbend.query.compiler import compile_statistic
 from tests.data.samples import SCHEMA
@@ -142,18 +144,32 @@ def create_earlier_result(ctes, clause, schema=SCHEMA):
     return result
 
 
-OWN_COLUMN = pytest.param(
-    "years_of_age",
-    marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it has no schema"),
-)
-
-
-@pytest.mark.parametrize("name", ["age", OWN_COLUMN])
-def test_an_earlier_request_with_a_limit_through_other_rows_is_refused(name):
+def rename_age_column(name):
     columns = tuple(replace(c, name=name) if c.name == "age" else c for c in SCHEMA.columns)
     ctes = FOLLOW_UPS["index visit"].replace("age >= 18", f"{name} >= 18")
-    schema = replace(SCHEMA, columns=columns, indexes=(), tie_order=())
+    return ctes, replace(SCHEMA, columns=columns, indexes=(), tie_order=())
+
+
+@pytest.mark.parametrize("name", ["age", "years_of_age"])
+def test_an_earlier_request_with_a_limit_through_other_rows_is_refused(name):
+    ctes, schema = rename_age_column(name)
     assert inference.estimate_survival(create_earlier_result(ctes, "", schema), "t", "d", "n").rows
     result = create_earlier_result(ctes, LIMITS[0], schema)
     with pytest.raises(InvalidRequestError, match=r"`v\.admit_date > start \+ 900` in sql drops"):
         inference.estimate_survival(result, "t", "d", "n")
+
+
+@pytest.mark.parametrize(
+    ("name", "clause", "message"),
+    [
+        ("age", "", None),
+        ("age", LIMITS[0], "patients with a later time"),
+        ("years_of_age", LIMITS[0], "no known schema.*Read the result again"),
+    ],
+)
+def test_an_earlier_request_without_its_schemas_needs_a_shipped_one(name, clause, message):
+    ctes, schema = rename_age_column(name)
+    result = create_earlier_result(ctes, clause, schema)
+    result.run_schemas = RunSchemas()
+    with pytest.raises(InvalidRequestError, match=message) if message else contextlib.nullcontext():
+        assert inference.estimate_survival(result, "t", "d", "n").rows

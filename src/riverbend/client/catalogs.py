@@ -16,8 +16,9 @@ from riverbend.client import models
 from riverbend.client.margin_steps import find_previous_step_id
 from riverbend.client.researcher import Epsilon, ResearcherClient
 from riverbend.client.result import Result
-from riverbend.client.run_reader import read_run
+from riverbend.client.run_reader import index_publications, list_contributor_publications, read_run
 from riverbend.model.request_file import parse_dataset_names
+from riverbend.model.run_schemas import select_schemas
 from riverbend.model.statistic import EncodedParameters
 from riverbend.protocol import catalogs
 from riverbend.protocol.catalogs import CatalogDocument, CatalogRow, GetCatalogRun
@@ -25,7 +26,7 @@ from riverbend.protocol.closures import DELIVERED, decode_closure
 from riverbend.protocol.documents import RunDocument, extract_signed_part, get_owner
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.envelope import open_envelope
-from riverbend.protocol.hub_calls import GetRunStatus, RunStatus
+from riverbend.protocol.hub_calls import GetRunStatus, ListDatasets, RunStatus
 from riverbend.protocol.values import Draw, merge_draws
 from riverbend.system.caches import LruCache
 from riverbend.system.errors import (
@@ -245,10 +246,14 @@ class CatalogClient(ResearcherClient):
 
         run, status = await self._fetch_run(row)
         request = await self.get_request_document(run.request_id)
-        schemas = {dataset.schema for dataset in await self.list_datasets(run.datasets)}
+        call = ListDatasets(list(run.datasets), allows_omissions=True)
+        publications = index_publications(await self.call_hub(call))
+        schemas = {schema for schema, _ in publications.values()}
         statistic, table = request.draft.statistic, request.release.tables[0]
         keys = await asyncio.to_thread(analyze_catalog_keys, statistic, table, schemas)
-        return CatalogCells(request, run, status.run, keys)
+        cells = CatalogCells(request, run, status.run, keys)
+        cells.run_schemas = select_schemas(publications, list_contributor_publications(status))
+        return cells
 
     async def _load_cells(
         self, row: CatalogRow, datasets: Sequence[str] | None

@@ -150,7 +150,7 @@ class DryRun(msgspec.Struct, kw_only=True, dict=True):
     def attach_result(self, result: "LocalResult") -> None:
         """Add what an estimator reads. It is in no field, so it is not printed or encoded."""
         self.release, self.request = result.release, result.request
-        self.noise_intervals = result.noise_intervals
+        self.noise_intervals, self.run_schemas = result.noise_intervals, result.run_schemas
         self.list_plan_inputs = result.list_plan_inputs
 
     @property

@@ -15,6 +15,7 @@ from riverbend.inference.survival import estimate_survival
 from riverbend.inference.time_filters import TimeTrace
 from riverbend.model.release import ReleaseSpec
 from riverbend.model.request_file import RequestDraft
+from riverbend.model.run_schemas import RunSchemas
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import (
     ParameterValue,
@@ -39,7 +40,8 @@ class LocalResult:
         parameters: Mapping[str, ParameterValue],
     ) -> None:
         self.release = release = totals.release
-        arguments = draft.statistic, release, list(schemas)
+        self.run_schemas = RunSchemas(tuple(dict.fromkeys(schemas)), is_exact=True)
+        arguments = draft.statistic, release, self.run_schemas.schemas
         self.request = RequestDocument(
             author="",
             draft=draft,

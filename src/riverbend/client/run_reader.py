@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import hmac
+import itertools
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -28,10 +29,11 @@ from riverbend.client.result_store import ResultStore, build_status, index_parti
 from riverbend.client.revoked_signers import check_partial_signers
 from riverbend.client.submissions import RunSubmitter
 from riverbend.model.relations import Join, walk_relation
+from riverbend.model.run_schemas import Publications, select_schemas
 from riverbend.protocol import hub_calls
 from riverbend.protocol.calls import Call
 from riverbend.protocol.closures import DELIVERED, RunRecord, decode_closure
-from riverbend.protocol.documents import RunDocument, compute_run_id, extract_signed_part
+from riverbend.protocol.documents import RunDocument, compute_run_id, extract_signed_part, get_owner
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES, GetRunStatus, RunStatus
 from riverbend.system.configuration import HUB_GROUP
@@ -62,6 +64,20 @@ def read_run(run_id: str, status: RunStatus) -> models.Run:
     if document.compute_id() != run_id or len(status.answers) != len(document.datasets):
         raise PermissionDeniedError(f"the hub's reply does not describe run {run_id}")
     return models.build_run(run_id, document, status)
+
+
+def index_publications(statuses: list[hub_calls.DatasetStatus]) -> Publications:
+    """Return the schema and the publication id of each of a run's datasets."""
+    return {get_owner(item.budget.dataset): (item.schema, item.publication_id) for item in statuses}
+
+
+def list_contributor_publications(status: RunStatus) -> dict[str, str]:
+    """Return the publication id of each owner that has delivered, or "" if it is unknown."""
+    closure = status.closure and decode_closure(status.closure, status.run)
+    owners = map(get_owner, decode(status.run.payload, RunDocument).datasets)
+    ids = (closure or status).publication_ids
+    items = itertools.zip_longest(owners, status.answers, ids, fillvalue="")
+    return {owner: text for owner, answer, text in items if answer == DELIVERED}
 
 
 def _has_all_partials(status: RunStatus) -> bool:
@@ -340,6 +356,26 @@ class RunReader(BaseClient):
         await check_partial_signers(self.credentials, status, addresses, fetch_status)
 
     async def _build_result(self, run_id: str, status: RunStatus) -> Result:
+        result = await self._combine_result(run_id, status)
+        if result.request.lacks_time_proofs:
+            ids = list_contributor_publications(status)
+            result.run_schemas = select_schemas(await self._load_publications(result.run), ids)
+        return result
+
+    async def _load_publications(self, run: models.Run) -> Publications:
+        """Return those that are stored or that the hub lists at once. A result needs none."""
+        if publications := self._store.load_publications(run.id):
+            return publications
+        call = hub_calls.ListDatasets(list(run.datasets), allows_omissions=True)
+        try:
+            publications = index_publications(await self._hub.call(call, _RETURN_TIMEOUT_SECONDS))
+        except RiverbendError:
+            return {}
+        if len(publications) == len(run.datasets):
+            self._store.save_publications(run.id, publications)
+        return publications
+
+    async def _combine_result(self, run_id: str, status: RunStatus) -> Result:
         run, verifier = read_run(run_id, status), self.credentials.verifier
         signed_part = extract_signed_part(status.run)
         is_own_run = signed_part == self._own_runs.get(run_id)

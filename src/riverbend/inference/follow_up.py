@@ -15,9 +15,10 @@ from riverbend.inference.cells import (
     split_cells,
     sum_column,
 )
-from riverbend.inference.limited_keys import read_limited_keys
 from riverbend.inference.lineage import Origin, get_source, list_measures, trace_scanned_names
 from riverbend.inference.time_filters import TimeTrace, format_test
+from riverbend.inference.time_proofs import TimeProofs, read_time_proofs
+from riverbend.model.run_schemas import RunSchemas
 from riverbend.protocol.documents import RequestDocument
 from riverbend.query.syntax.parsing import parse_sql
 from riverbend.system.errors import InvalidRequestError
@@ -49,8 +50,9 @@ def check_follow_up(
     _check_keys(result, time, names)
     if request := getattr(result, "request", None):
         total_names = {item.measure.name for item in list_measures(release, total)}
+        proofs = read_time_proofs(request, getattr(result, "run_schemas", RunSchemas()))
         for name in sorted(names):
-            _check_patient_rows(request, name, total_names)
+            _check_patient_rows(request, proofs, name, total_names)
     for cells in (part for group in groups for part in split_cells(group, group_keys).values()):
         for name in (events, total):
             if not _has_all_times([c.origins[name] for c in cells if name in c.origins], names):
@@ -88,11 +90,13 @@ def _check_keys(result: NoisedTable, time: str, names: set[str]) -> None:
         raise _build_selection_error(time)
 
 
-def _check_patient_rows(request: RequestDocument, name: str, total_names: set[str]) -> None:
+def _check_patient_rows(
+    request: RequestDocument, proofs: TimeProofs, name: str, total_names: set[str]
+) -> None:
     """Refuse SQL in which patients reach no cell because of their value of the key `name`."""
-    trace = TimeTrace(parse_sql(request.draft.statistic.sql), name, request.redundant_tests or ())
+    trace = TimeTrace(parse_sql(request.draft.statistic.sql), name, proofs.redundant_tests)
     item = next(trace.list_time_filters(total_names), None)
-    if (sql := format_test(*item) if item else read_limited_keys(request).get(name)) is not None:
+    if (sql := format_test(*item) if item else (proofs.limited_keys or {}).get(name)) is not None:
         test = f"`{sql}`" if sql else "a join, subquery or condition on other rows"
         raise InvalidRequestError(
             f"{test} in sql drops, or may drop, patients with a later time, which biases survival. "
@@ -105,6 +109,12 @@ def _check_patient_rows(request: RequestDocument, name: str, total_names: set[st
         raise InvalidRequestError(
             f"sql can give a NULL time, which keys.{name} drops although its patients were at "
             f"risk. {_NULL_ADVICE}"
+        )
+    if proofs.limited_keys is None:
+        raise InvalidRequestError(
+            "a release before 0.5 submitted the request, and its sql compiles with no known "
+            "schema, so a limit on the time cannot be ruled out. Read the result again while the "
+            "hub lists its datasets, which costs nothing. If that fails too, submit a new request"
         )
 
 

@@ -42,9 +42,8 @@ from riverbend.model.expressions import (
 )
 from riverbend.model.relations import Scan
 from riverbend.model.release import CellTable, ReleaseSpec
-from riverbend.model.schema import SCHEMA_DIRECTORY, Schema, load_schema
-from riverbend.model.statistic import STATISTIC_VERSION, Statistic
-from riverbend.protocol.documents import RequestDocument
+from riverbend.model.schema import Schema
+from riverbend.model.statistic import Statistic
 from riverbend.query import builders as build
 from riverbend.query import limits
 from riverbend.query.analysis.domains import Domain
@@ -83,18 +82,6 @@ def list_limited_keys(
     if statistic.model or not (has_counts and any(map(list_time_keys, release.aggregate_tables))):
         return ()
     return tuple(sorted({pair for item in set(schemas) for pair in _find_keys(statistic, item)}))
-
-
-def read_limited_keys(request: RequestDocument) -> Mapping[str, str]:
-    """Return the recorded keys or, for an earlier request, those with the shipped schemas."""
-    if (statistic := request.draft.statistic).version == STATISTIC_VERSION:
-        return dict(request.limited_keys or ())
-    names: dict[str, str] = {}
-    for path in SCHEMA_DIRECTORY.glob("*.toml"):
-        # The SQL reads another schema's tables or columns.
-        with contextlib.suppress(InvalidRequestError):
-            names |= list_limited_keys(statistic, request.release, [load_schema(path)])
-    return names
 
 
 def _find_keys(statistic: Statistic, schema: Schema) -> Iterator[tuple[str, str]]:

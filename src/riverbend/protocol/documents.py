@@ -75,6 +75,15 @@ class RequestDocument(Document, frozen=True, kw_only=True):
         is_unchecked = statistic.version != STATISTIC_VERSION or has_unlisted_texts(statistic)
         return is_unchecked or self.has_unmatched_values is True
 
+    @property
+    def lacks_time_proofs(self) -> bool:
+        """Whether it can be a life table, and is from before redundant_tests and limited_keys."""
+        statistic = self.draft.statistic
+        if statistic.version == STATISTIC_VERSION or statistic.model:
+            return False
+        keys = (key for table in self.release.aggregate_tables for key in table.keys)
+        return any(key.type.kind not in ("text", "boolean") for key in keys)
+
 
 def has_unlisted_texts(statistic: Statistic) -> bool:
     """Return whether a run can pass a text that the check of its request has not seen."""
