@@ -615,12 +615,32 @@ def test_a_refusal_of_a_life_table_is_known_before_any_charge(sql, keys, message
         inference.estimate_survival(dry_run_draft(draft, SCHEMA, row_count=2_000), "t", "d", "n")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a request names no estimator")
-def test_the_refusal_of_a_proportion_is_known_without_a_dry_run():
-    draft = load_draft(f"{PATIENTS} {CELLS} HAVING n > 9", {})
+@pytest.mark.parametrize("clause", ["HAVING n > 9", "ORDER BY d DESC LIMIT 3"])
+def test_the_refusal_of_a_proportion_is_known_without_a_dry_run(clause):
+    draft = load_draft(f"{PATIENTS} {CELLS} {clause}", {})
     with pytest.raises(InvalidRequestError, match="by their noised values"):
         inference.estimate_proportion(dry_run_draft(draft, SCHEMA, row_count=2_000), "d", "n")
     assert any("noised values" in warning for warning in check_draft(draft, SCHEMA).warnings)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"{PATIENTS} {CELLS} HAVING treated ORDER BY n DESC",
+        f"{PATIENTS} SELECT month, count(*) AS n FROM patients GROUP BY 1 ORDER BY n DESC LIMIT 3",
+        "SELECT sex, sum(age) AS a, sum(length_of_stay) AS s FROM visits GROUP BY 1 HAVING s > 9",
+    ],
+)
+def test_a_table_that_is_no_input_of_an_estimator_or_a_valid_one_gets_no_warning(sql):
+    assert not any("estimate" in item for item in check_draft(load_draft(sql, {}), SCHEMA).warnings)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a request names no estimator")
+def test_the_refusal_of_a_stored_time_is_known_without_a_dry_run():
+    draft = load_draft(f"{PATIENTS} {select_rows('patients WHERE month < 3')}", {})
+    with pytest.raises(InvalidRequestError, match="patients with a later time"):
+        inference.estimate_survival(dry_run_draft(draft, SCHEMA, row_count=2_000), "t", "d", "n")
+    assert any("later time" in warning for warning in check_draft(draft, SCHEMA).warnings)
 
 
 def test_a_complete_life_table_passes_the_check_and_the_dry_run():

@@ -25,11 +25,11 @@ def print_sql_warnings(
     return bool(warnings)
 
 
-def print_life_table_warnings(client: "Client", request: "Request") -> None:
-    """Print why a survival estimate would refuse the results of request."""
-    from riverbend.client.estimator_checks import list_life_table_warnings
+def print_estimator_warnings(client: "Client", request: "Request") -> None:
+    """Print why the estimators would refuse the results of request."""
+    from riverbend.client.estimator_checks import list_estimator_warnings
 
     schemas = [dataset.schema for dataset in client.list_datasets(request.datasets)]
     document = request.document
-    for warning in list_life_table_warnings(document.draft, document.release, schemas):
+    for warning in list_estimator_warnings(document.draft, document.release, schemas):
         print_note(f"Warning: {warning}")

@@ -186,7 +186,7 @@ def check_draft(
     draft: RequestDraft, schema: Schema, schemas_by_dataset: Mapping[str, Schema] | None = None
 ) -> RequestCheck:
     """Return the cost and expected error of draft, or raise InvalidRequestError."""
-    from riverbend.client.estimator_checks import list_life_table_warnings
+    from riverbend.client.estimator_checks import list_estimator_warnings
     from riverbend.query.compiler import compile_statistic
 
     draft = model_checks.complete_draft(draft, schema)
@@ -196,7 +196,7 @@ def check_draft(
     release, review = plan.release, review_statistic(plan, schema, draft.statistic)
     review = add_other_warnings(review, draft.statistic, schema, schemas_by_dataset or {})
     schemas = [schema, *(schemas_by_dataset or {}).values()]
-    warnings = [*review.warnings, *list_life_table_warnings(draft, release, schemas)]
+    warnings = [*review.warnings, *list_estimator_warnings(draft, release, schemas)]
     if has_expired(draft):
         warnings.append(f"expires_on is {draft.expires_on}, which has passed, so it can never run.")
     return RequestCheck(

@@ -1,15 +1,14 @@
 """Lets the estimators refuse a request's SQL before any run of it is charged."""
 
-import contextlib
 from collections.abc import Iterable, Mapping
 
 from msgspec import UNSET
 
 from riverbend.aggregator.combine import build_table, read_columns
 from riverbend.aggregator.totals import Totals, add_partials
-from riverbend.inference.cells import ColumnKind, check_columns
+from riverbend.inference.cells import NOISED_SELECTION_MESSAGE, ColumnKind, has_column_kind
 from riverbend.inference.limited_keys import list_limited_keys
-from riverbend.inference.lineage import trace_scanned_names
+from riverbend.inference.lineage import has_noised_condition, trace_scanned_names
 from riverbend.inference.redundant_tests import list_redundant_tests
 from riverbend.inference.survival import estimate_survival
 from riverbend.inference.time_filters import TimeTrace
@@ -62,13 +61,23 @@ class LocalResult:
         return [self._inputs]
 
 
-def list_life_table_warnings(
+def list_estimator_warnings(
     draft: RequestDraft, release: ReleaseSpec, schemas: Iterable[Schema]
 ) -> list[str]:
-    """Return why estimate_survival would refuse a result with two counts by a duration.
+    """Return why the estimators would refuse a result that has the columns which they read.
 
-    The SQL is still a valid histogram, so the request is not refused.
+    The SQL is still a valid table, so the request is not refused.
     """
+    inputs = [*_list_columns(release, "total"), *_list_columns(release, "mean")]
+    if len(inputs) > 1 and _list_columns(release, "patients") and has_noised_condition(release):
+        return [f"An estimate from the result would be refused: {NOISED_SELECTION_MESSAGE}."]
+    return _list_life_table_warnings(draft, release, schemas)
+
+
+def _list_life_table_warnings(
+    draft: RequestDraft, release: ReleaseSpec, schemas: Iterable[Schema]
+) -> list[str]:
+    """Return why estimate_survival would refuse a result with two counts by a duration."""
     times = [] if draft.statistic.model else _list_durations(draft, release)
     if not times or sum(column.is_noised for column in release.columns) < 2:
         return []
@@ -78,7 +87,7 @@ def list_life_table_warnings(
     )
     totals = add_partials(release, [[0] * release.value_count], draft.epsilon)
     result, warnings = LocalResult(draft, schemas, totals, parameters), []
-    keys, counts = _list_columns(result, "key"), _list_columns(result, "patients")
+    keys, counts = _list_columns(release, "key"), _list_columns(release, "patients")
     for time in times if len(counts) > 1 else ():
         errors, other_keys = [], [name for name in keys if name not in times]
         for total in counts:
@@ -104,10 +113,5 @@ def _list_durations(draft: RequestDraft, release: ReleaseSpec) -> list[str]:
     ]
 
 
-def _list_columns(result: LocalResult, kind: ColumnKind) -> list[str]:
-    names = []
-    for name in result.columns:
-        with contextlib.suppress(InvalidRequestError):
-            check_columns(result, kind, name)
-            names.append(name)
-    return names
+def _list_columns(release: ReleaseSpec, kind: ColumnKind) -> list[str]:
+    return [item.name for item in release.columns if has_column_kind(release, item.name, kind)]

@@ -24,6 +24,10 @@ ColumnKind = Literal["patients", "total", "mean", "key", "any"]
 HOSPITAL, ALL_HOSPITALS = "hospital", "all"
 # Noise alone does not raise a count by this many of its deviations.
 MIN_DETECTION_DEVIATIONS = 6
+NOISED_SELECTION_MESSAGE = (
+    "sql selects rows by their noised values, which biases every estimate; remove that "
+    "HAVING, QUALIFY, WHERE or LIMIT, and select from the estimates instead"
+)
 _REQUIREMENTS = {
     "patients": "count each patient at most once in a row, as COUNT(DISTINCT patient_id) does, or "
     "COUNT(*) and COUNT_IF over one row per patient",
@@ -104,20 +108,22 @@ def list_notices(result: NoisedTable) -> list[str]:
 
 def check_columns(result: NoisedTable, kind: ColumnKind, *names: str) -> None:
     """Refuse a column whose noise or sampling error is not what an estimator assumes of kind."""
-    sources = {column.name: column for column in result.release.columns}
     for name in names:
         if name not in result.columns:
             raise InvalidRequestError(
                 f"the result has no column {quote_value(name)}; it has {', '.join(result.columns)}"
             )
-        column = sources.get(name)
-        if not (column and column.is_noised):
-            is_valid = kind in ("key", "any")
-        else:
-            measures = trace_measures(result.release, column.source)
-            is_valid = kind == "any" or all(item and _has_kind(kind, item) for item in measures)
-        if not is_valid:
+        if not has_column_kind(result.release, name, kind):
             raise InvalidRequestError(f"the column {quote_value(name)} must {_REQUIREMENTS[kind]}")
+
+
+def has_column_kind(release: ReleaseSpec, name: str, kind: ColumnKind) -> bool:
+    """Return whether an estimator accepts the column `name` as one of kind."""
+    column = {item.name: item for item in release.columns}.get(name)
+    if not (column and column.is_noised):
+        return kind in ("key", "any")
+    measures = trace_measures(release, column.source)
+    return kind == "any" or all(item and _has_kind(kind, item) for item in measures)
 
 
 def _has_kind(kind: ColumnKind, item: ScannedMeasure) -> bool:
@@ -160,10 +166,7 @@ def read_groups(
     if reserved := {"estimate", "low", "high", "p_value"}.intersection([*keys, *inner_keys]):
         raise InvalidRequestError(f"a key cannot have the name {min(reserved)}; rename it in sql")
     if has_noised_condition(result.release):
-        raise InvalidRequestError(
-            "sql selects rows by their noised values, which biases every estimate; remove that "
-            "HAVING, QUALIFY, WHERE or LIMIT, and select from the estimates instead"
-        )
+        raise InvalidRequestError(NOISED_SELECTION_MESSAGE)
     if not result.rows:
         raise InvalidRequestError("the result has no rows")
     plan = OriginPlan(result.release, [*counts, *other_columns])
