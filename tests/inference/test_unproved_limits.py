@@ -1,4 +1,4 @@
-"""Conditions that drop later times, on a time for which the estimator requires no proof."""
+"""Conditions on a time that one row has, such as a length of stay."""
 
 import pytest
 
@@ -8,23 +8,36 @@ from tests.inference.test_limited_keys import create_result
 STORED_TIME = """p AS (SELECT patient_id AS id, admit_date AS start, length_of_stay AS days,
     discharge_status = 'died' AS died FROM visits
     QUALIFY row_number() OVER (PARTITION BY patient_id ORDER BY admit_date) = 1)"""
+STORED_END = STORED_TIME.replace("AS days", "AS days, admit_date + length_of_stay AS stop")
 FIRST_DISCHARGE = """entry AS (SELECT patient_id, min(admit_date) AS start FROM visits GROUP BY 1),
     p AS (SELECT patient_id AS id, start, true AS died, min(admit_date + length_of_stay) AS stop,
     stop - start AS days FROM entry JOIN visits USING (patient_id)
     WHERE visit_type = 'inpatient' AND admit_date > start GROUP BY patient_id, start)"""
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="this time needs no proof")
 @pytest.mark.parametrize(
     ("ctes", "clause"),
     [
         (STORED_TIME, "WHERE start + days::INT <= DATE '2020-12-31'"),
         (STORED_TIME, "WHERE days % 30 = days"),
+        (STORED_END, "WHERE died OR year(stop) <= 2020"),
         (FIRST_DISCHARGE, "WHERE stop <= DATE '2020-12-31'"),
     ],
-    ids=["calendar limit on a stay", "remainder of a stay", "calendar limit on a discharge"],
 )
 def test_a_limit_on_a_length_of_stay_is_refused(ctes, clause):
     result = create_result(ctes, clause)
     with pytest.raises(InvalidRequestError, match="later time"):
         inference.estimate_survival(result, "t", "d", "n")
+
+
+@pytest.mark.parametrize(
+    ("ctes", "clause"),
+    [
+        (STORED_END, "WHERE days <> 0 AND year(start) = 2019 AND stop >= DATE '2019-02-01'"),
+        (STORED_END, "WHERE died OR days > 2"),
+        (STORED_END.replace("visits", "visits WHERE year(admit_date + length_of_stay) = 2020"), ""),
+        (FIRST_DISCHARGE, "WHERE stop > start + 30 AND start <= DATE '2020-12-31'"),
+    ],
+)
+def test_another_criterion_on_a_stay_is_accepted(ctes, clause):
+    assert len(inference.estimate_survival(create_result(ctes, clause), "t", "d", "n").rows) == 6

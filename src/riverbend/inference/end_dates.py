@@ -78,7 +78,7 @@ class FollowUp(NamedTuple):
 class DatedPatient:
     """A patient with one entry, whose columns `moved` are `offset` days after her origin.
 
-    With an offset of None they are the latest date that the schema allows.
+    A number's origin is 0. With an offset of None they have the greatest value that the schema allows.
     """
 
     def __init__(
@@ -98,9 +98,13 @@ class DatedPatient:
         # An origin can read a moved column, as in least(start, last).
         self._values = known
         for column in moved:
-            latest = min((follow_up.terms.get_stored_domain(column) or Domain()).high, LATEST_DATE)
-            day = int(latest) if offset is None else origin + offset
-            self._values[column] = Constant(day, DATE)
+            stored = follow_up.terms.get_stored_domain(column) or Domain()
+            if column.type == DATE:
+                first, last = origin, min(stored.high, LATEST_DATE)
+            else:
+                first, last = int(max(stored.low, 0)), min(stored.high, 2**63 - 1)
+            value = int(last) if offset is None else first + offset
+            self._values[column] = Constant(value, column.type)
 
     def evaluate_term(self, node: Expression) -> Estimate:
         """Return what is known of the value of node, if it is not NULL."""

@@ -58,6 +58,8 @@ class EndRows(NamedTuple):
     ends: Collection[Witness]
     # Each CASE of the key. It chooses among ends, so the time rises whichever it chooses.
     choices: Collection[Expression]
+    # Whether a later end can be in another row, unlike the end of a stay.
+    has_later_rows: bool = True
 
 
 def find_limiting_test(
@@ -204,8 +206,11 @@ class _Trends:
             )
             return bool(left and right) and left.isdisjoint(right)
         ends = self._moved | self._follow_up.ends
-        dates = [{i for i in side if i.type == DATE and not _is_null(i)} for side in sides]
-        return all(side and side <= ends for side in dates)
+        dates = [
+            {i for i in side if (i.type == DATE or i in ends) and not _is_null(i)} for side in sides
+        ]
+        is_distinct = self._rows.has_later_rows or dates[0].isdisjoint(dates[1])
+        return is_distinct and all(side and side <= ends for side in dates)
 
     def _list_rules(self, node: Operation | Call, trends: Sequence[_Trend]) -> Sequence[_Rule]:
         """Return how each operand changes node."""
@@ -259,7 +264,7 @@ class _Trends:
     def _compute_aggregate_trend(self, node: RowAggregate) -> _Trend:
         tests = [item for item in node.conditions if not self._holds_at_start(node, item)]
         trend = self._combine_rows(node, tests, has_earlier_rows=False)
-        if self._moved != self._follow_up.ends:
+        if self._moved != self._follow_up.ends or not self._rows.has_later_rows:
             return trend
         for dates in self._list_row_dates(node):
             # A later row has later dates. In the row of an end, that date can also rise alone.

@@ -1,6 +1,6 @@
 """Finds the keys whose later times the bound plan can drop, through any rows or aggregates.
 
-A difference of dates is limited unless end_trends proves that no condition fails for a later end.
+A duration is limited unless end_trends proves that no condition fails for a later end.
 For any key, this also evaluates the conditions for a patient of whom only two rows are known: those
 that give the start and the end of her time, as far apart as the schema and the filters on each
 allow. It is limited if a condition certainly fails for her, and need not at an unknown distance.
@@ -225,9 +225,8 @@ class _Time:
         return "" if test is None and self._is_limited(parameters) else test
 
     def _find_unproven_test(self, parameters: Mapping[str, Domain]) -> str | None:
-        """Return a test that can fail for a later end, if the key is a difference of dates."""
+        """Return a test that can fail for a later end, if the key is a time."""
         starts = [item for item in self._starts if isinstance(item, Column)]
-        # A limit on the dates of one row, such as a stay, selects a period.
         ends = frozenset(
             item
             for item in self._ends
@@ -235,9 +234,11 @@ class _Time:
             if get_scope(item) == "patient" or get_scope(item) not in map(get_scope, starts)
         )
         subtracted = [node for node, is_rising, _ in self._nodes if not is_rising]
-        if not (ends and subtracted):
-            return None
         origins = [node for node in subtracted if node.type == DATE]
+        if not ends:
+            return self._find_stay_test(starts, origins, parameters)
+        if not subtracted:
+            return None
         end_effects = [effect for node, effect in self.leaves if node in ends]
         start_rows = {w for node, effect in self.leaves if node in starts for w in effect.witnesses}
         rows = EndRows(
@@ -250,6 +251,35 @@ class _Time:
             [s for s in starts if s.type == DATE], ends, origins, parameters
         )
         follow_up = FollowUp(self.terms, starts, ends, origins, values, entries)
+        return find_limiting_test(follow_up, rows, self._rows.conditions) if entries else None
+
+    def _find_stay_test(
+        self,
+        starts: Sequence[Column],
+        origins: Sequence[Expression],
+        parameters: Mapping[str, Domain],
+    ) -> str | None:
+        """Return a test that can fail for a longer time that one row has, such as a stay.
+
+        The filters that select this row define the cohort, as with stays that end in one year.
+        """
+        ends = frozenset(
+            column
+            for end in self._ends
+            for column in _list_length_columns(end)
+            if column.type.kind in ("integer", "decimal") or (column.type == DATE and origins)
+        )
+        values = {node: value for node, (_, value) in self.selections.items()}
+        for node in list_distinct_nodes(*self._rows.conditions) if ends else ():
+            if isinstance(node, RowAggregate) and node.function == "first":
+                witness = self._witnesses.get((node.arguments[1:], node.descending))
+                if witness:
+                    values[node] = self.terms.open_aggregate(node, witness.scope).arguments[0]
+        dates = [item for item in starts if item.type == DATE]
+        entries = self._list_entries(dates, ends, origins, parameters) if ends else []
+        follow_up = FollowUp(self.terms, starts, ends, origins, values, entries)
+        choices = {node for node, _, _ in self._nodes if _chooses_among_values(node)}
+        rows = EndRows((), (), choices, has_later_rows=False)
         return find_limiting_test(follow_up, rows, self._rows.conditions) if entries else None
 
     def _list_entries(
@@ -351,6 +381,16 @@ def _chooses_among_values(node: Expression) -> bool:
         case Operation("case", operands):
             return bool(get_column_names(*operands[1::2], operands[-1]))
     return False
+
+
+def _list_length_columns(end: Expression) -> list[Column]:
+    """Return a column itself, or the numbers that a sum such as admitted + stay adds to a date."""
+    if isinstance(end, Column):
+        return [end]
+    nodes = list_distinct_nodes(end) if end.type == DATE else []
+    if any(isinstance(node, RowAggregate) for node in nodes):
+        return []
+    return [node for node in nodes if isinstance(node, Column) and node.type != DATE]
 
 
 def _is_shifted(node: Expression) -> bool:
