@@ -172,9 +172,28 @@ _LAST_DATE = f"""p AS (SELECT patient_id AS id, min(admit_date) AS start, max(ad
     last - start AS days, {_DIED} AS died FROM visits GROUP BY 1)"""
 _EXITS = "discharge_status IN ('died', 'transfer')"
 _EXIT_LIST = "JOIN (VALUES ('died'), ('transfer')) x(discharge_status) USING (discharge_status)"
+_DEATHS = """q AS (SELECT patient_id AS id, min(admit_date) AS start, max(admit_date) AS last,
+    min(admit_date) FILTER (discharge_status = 'died') AS death FROM visits GROUP BY 1)"""
+LAST_VISIT = f"{_DEATHS}, p AS (SELECT *, last - start AS days, death IS NOT NULL AS died FROM q)"
+STUDY_END = f"""{_DEATHS}, p AS (SELECT *, coalesce(death <= DATE '2023-12-31', false) AS died,
+    least(coalesce(death, last), DATE '2023-12-31') - start AS days FROM q)"""
+_OUTER_FILTER = FOLLOW_UPS["left join"].replace(
+    "GROUP BY ALL", "WHERE r.admit_date IS NULL OR {} GROUP BY ALL"
+)
 
 # The CTEs and the clause of further tables.
 OTHER_LIMITS = [
+    (_LAST_DATE, "JOIN (VALUES (2018), (2019), (2020)) y(y) ON y = year(last)"),
+    (_OUTER_FILTER.format("r.admit_date <= start + 900"), ""),
+    (LAST_VISIT, "WHERE death IS NULL OR death <= DATE '2020-12-31'"),
+    (LAST_VISIT, "WHERE death <= start + 1095"),
+    (
+        LAST_VISIT,
+        f"WHERE EXISTS (FROM {VISITS} AND discharge_status = 'died' AND admit_date <= start + 900)",
+    ),
+    # A death after the study's end comes before these times.
+    (STUDY_END, "WHERE year(start) = 2018 AND (died OR days >= 2000)"),
+    (STUDY_END, "WHERE died OR days >= 30"),
     (_LAST_DATE, f"WHERE NOT EXISTS (FROM {VISITS} AND year(admit_date) = 2020)"),
     *(
         (_EVENTS.format(f"{time} AS days {_JOINED} {rows}"), "")
@@ -245,6 +264,12 @@ OTHER_LIMITS = [
     ),
 ]
 OTHER_CRITERIA = [
+    (_LAST_DATE, "JOIN (VALUES (2018), (2019), (2020)) y(y) ON y = year(start)"),
+    (_OUTER_FILTER.format("r.admit_date > start + 30"), ""),
+    (_OUTER_FILTER.format("r.age > 17"), ""),
+    (LAST_VISIT, "WHERE death IS NULL OR death > start + 30"),
+    (STUDY_END, "WHERE year(start) = 2018 AND (died OR days >= 30)"),
+    (STUDY_END, "WHERE start < DATE '2023-12-31' AND (died OR days > 0)"),
     (FOLLOW_UPS["study end"], "WHERE days <> 0"),
     # Some values of the parameter leave no start.
     (_LAST_DATE, "WHERE start + $horizon < DATE '2016-01-01'"),

@@ -78,7 +78,7 @@ class FollowUp(NamedTuple):
 class DatedPatient:
     """A patient with one entry, whose columns `moved` are `offset` days after her origin.
 
-    A number's origin is 0. With an offset of None they have the greatest value that the schema allows.
+    A number's origin is 0. With an offset of None they have the schema's greatest value.
     """
 
     def __init__(

@@ -5,11 +5,12 @@ in both, so that a condition is accepted only with a proof. The end changes in t
 that the key reads rise, and an aggregate over their table gains a later row.
 """
 
+import bisect
 import itertools
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
-from riverbend.inference.end_dates import DatedPatient, FollowUp
+from riverbend.inference.end_dates import DatedPatient, Entry, FollowUp
 from riverbend.inference.linear_ranges import LinearRange, decide_condition, get_range, is_null
 from riverbend.inference.patient_terms import RowAggregate, Witness, get_scope, get_table
 from riverbend.model.expressions import (
@@ -49,6 +50,8 @@ _OPERAND_RULES: Mapping[str, Sequence[_Rule]] = {
     **dict.fromkeys(("less", "less_equal"), (_OPPOSITE, _SAME)),
 }
 _ORDER_OPERATORS = "less", "less_equal", "greater", "greater_equal"
+# The days after an origin, within a century.
+_OFFSETS = range(36_525)
 
 
 class EndRows(NamedTuple):
@@ -185,12 +188,41 @@ class _Trends:
         is_stay = is_stay and self._moved.issuperset(node.arguments)
         if not any(trends) or is_stay or self._compares_rows(node):
             return frozenset()
+        if build.is_operation(node, "or"):
+            trends = [self._derive_operand_trend(item, node.arguments) for item in node.arguments]
         if equivalent := _rewrite_operation(node):
             trend = self.derive_trend(equivalent)
             if equivalent in self._outcomes:
                 self._outcomes[node] = self._outcomes[equivalent]
             return trend
         return _merge_trends(map(_convert_trend, trends, self._list_rules(node, trends)))
+
+    def _derive_operand_trend(self, test: Expression, operands: Sequence[Expression]) -> _Trend:
+        """Return the trend of an operand of OR, without a fall after another has become TRUE."""
+        trend = self.derive_trend(test)
+        rising = [item for item in operands if not _can_change(self.derive_trend(item), "-n")]
+        if not (rising and _can_change(trend, "-")) or _can_change(trend, "+"):
+            return trend
+        for entry, part in itertools.product(
+            self._follow_up.entries, self._list_falling_tests(test)
+        ):
+
+            def is_true(node: Expression, offset: int, entry: Entry = entry) -> bool:
+                patient = DatedPatient(self._follow_up, entry, self._moved, offset)
+                return decide_condition(patient.evaluate_term(node)) is True
+
+            offset = bisect.bisect_left(_OFFSETS, True, 1, key=lambda day: not is_true(part, day))
+            if not any(is_true(item, offset) for item in rising):
+                return trend
+        return _convert_trend(trend, {"v": "v", "n": "n"})
+
+    def _list_falling_tests(self, test: Expression) -> list[Expression]:
+        """Return the conjuncts through which test can fall, without their handling of NULL."""
+        match test:
+            case Operation("and", operands) | Operation("coalesce", (*operands, Constant(False))):
+                if len(operands) == 1 or build.is_operation(test, "and"):
+                    return [part for item in operands for part in self._list_falling_tests(item)]
+        return [test] if _can_change(self.derive_trend(test), "-n") else []
 
     def _compares_rows(self, node: Operation | Call) -> bool:
         """Return whether node joins two rows by a value, or compares two ends with each other."""
@@ -202,7 +234,7 @@ class _Trends:
         if is_join:
             starts = self._follow_up.starts
             left, right = (
-                {c for c in side if isinstance(c, Column) and c not in starts} for side in sides
+                {c for c in side if self._is_stored(c) and c not in starts} for side in sides
             )
             return bool(left and right) and left.isdisjoint(right)
         ends = self._moved | self._follow_up.ends
@@ -211,6 +243,10 @@ class _Trends:
         ]
         is_distinct = self._rows.has_later_rows or dates[0].isdisjoint(dates[1])
         return is_distinct and all(side and side <= ends for side in dates)
+
+    def _is_stored(self, node: Expression) -> bool:
+        """Return whether node is a table's column, unlike one of VALUES."""
+        return isinstance(node, Column) and self._terms.get_stored_domain(node) is not None
 
     def _list_rules(self, node: Operation | Call, trends: Sequence[_Trend]) -> Sequence[_Rule]:
         """Return how each operand changes node."""

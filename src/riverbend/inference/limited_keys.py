@@ -26,7 +26,14 @@ from riverbend.inference.linear_ranges import (
     get_range,
     is_null,
 )
-from riverbend.inference.patient_terms import PatientTerms, RowAggregate, Rows, Witness, get_scope
+from riverbend.inference.patient_terms import (
+    PatientTerms,
+    RowAggregate,
+    Rows,
+    Witness,
+    get_scope,
+    get_table,
+)
 from riverbend.model.expressions import (
     BOOLEAN,
     COMPARISON_OPERATORS,
@@ -104,11 +111,15 @@ def _find_keys(statistic: Statistic, schema: Schema) -> Iterator[tuple[str, str]
     for _, aggregation in compilation.aggregations.values():
         if names := list_time_keys(aggregation.table):
             rows = terms.translate_relation(aggregation.input)
+            parts = (
+                part for item in aggregation.contributions for part in (item.condition, item.value)
+            )
+            counted = [terms.translate_value(part, rows) for part in parts if part]
             for key, value in zip(aggregation.table.keys, aggregation.keys, strict=True):
                 # A limit of the inference or of DuckDB leaves no proof, and refuses no request.
                 with contextlib.suppress(InvalidRequestError):
                     time = _Time(terms, rows, value) if key.name in names else None
-                    if time and (test := time.find_limit(parameters)) is not None:
+                    if time and (test := time.find_limit(parameters, counted)) is not None:
                         yield key.name, test
 
 
@@ -219,10 +230,35 @@ class _Time:
         values = (value for _, value in self.selections.values())
         return sort_key == end or (sort_key in values and end in list_distinct_nodes(sort_key))
 
-    def find_limit(self, parameters: Mapping[str, Domain]) -> str | None:
+    def find_limit(
+        self, parameters: Mapping[str, Domain], counted: Sequence[Expression]
+    ) -> str | None:
         """Return the SQL of a test that can drop a later time, or "" if that is not known."""
-        test = self._find_unproven_test(parameters)
-        return "" if test is None and self._is_limited(parameters) else test
+        if (test := self._find_unproven_test(parameters)) is not None:
+            return test
+        if self._is_limited(parameters):
+            return ""
+        return self._find_unproven_test(parameters) if self._add_events(counted) else None
+
+    def _add_events(self, counted: Sequence[Expression]) -> bool:
+        """Add each first date that the counts read as an end, and return whether there is one.
+
+        A death ends the time last - start, although the key does not read its date.
+        """
+        tables = {get_table(n) for n in self._ends if isinstance(n, Column) and n.type == DATE}
+        events = [
+            node
+            for node in list_distinct_nodes(*counted)
+            if isinstance(node, RowAggregate) and node.function == "first" and node.type == DATE
+            if node.sort_keys == node.arguments[:1] and node.conditions
+            if isinstance(date := node.arguments[0], Column) and get_table(date) in tables
+            if (node.arguments[1:], node.descending) not in self._witnesses
+            if not any(node in list_distinct_nodes(item) for item in self.selections)
+        ]
+        for witness, value in map(self._select_row, events):
+            self.leaves.append((value, _Effect(witnesses=(witness,))))
+            self._ends.append(value)
+        return bool(events)
 
     def _find_unproven_test(self, parameters: Mapping[str, Domain]) -> str | None:
         """Return a test that can fail for a later end, if the key is a time."""

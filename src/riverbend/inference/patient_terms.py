@@ -252,9 +252,21 @@ class PatientTerms:
         patient_tests = tuple(item for item in rows.conditions if not _reads_rows(item, rows))
         rows = rows._replace(conditions=(*_list_row_conditions(rows), *tests))
         values = {item.output: self._translate_aggregate(item, rows) for item in group.aggregates}
-        conditions = (*patient_tests, self._test_presence(rows))
+        conditions = (*patient_tests, self._test_presence(rows), *self._test_matched_rows(rows))
         outputs = [*keys.items(), *groups.values.items(), *values.items()]
         return Rows(dict(outputs), conditions, groups.tables)
+
+    def _test_matched_rows(self, rows: Rows) -> list[Expression]:
+        """Return what `WHERE x IS NULL OR test` requires of a patient with a left join's match."""
+        alternatives = (item for item in rows.conditions if build.is_operation(item, "or"))
+        tests = (
+            build.make_not(item)
+            for alternative in alternatives
+            for item in build.split_connective("or", alternative)
+            if isinstance(item, Operation) and item.operator == "is_null"
+            if (case := _find_required_case(item.arguments)) and case.arguments[0] in self._matches
+        )
+        return [self._test_presence(rows._replace(conditions=(*rows.conditions, t))) for t in tests]
 
     def _translate_join(self, join: Join) -> Rows:
         left, right = self.translate_relation(join.left), self.translate_relation(join.right)
