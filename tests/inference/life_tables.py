@@ -269,7 +269,7 @@ OTHER_CRITERIA = [
     (_OUTER_FILTER.format("r.age > 17"), ""),
     (LAST_VISIT, "WHERE death IS NULL OR death > start + 30"),
     (STUDY_END, "WHERE year(start) = 2018 AND (died OR days >= 30)"),
-    (STUDY_END, "WHERE start < DATE '2023-12-31' AND (died OR days > 0)"),
+    (STUDY_END, "WHERE start <= DATE '2023-12-31' AND (died OR days > 0)"),
     (FOLLOW_UPS["study end"], "WHERE days <> 0"),
     # Some values of the parameter leave no start.
     (_LAST_DATE, "WHERE start + $horizon < DATE '2016-01-01'"),

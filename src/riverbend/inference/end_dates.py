@@ -134,7 +134,7 @@ class DatedPatient:
                 return self.evaluate_term(node.arguments[0])
             case RowAggregate():
                 return LinearRange(low=0) if node.function in ("count", "sum") else None
-            case Operation("is_null"):
+            case Operation("is_null", (operand,)) if not isinstance(operand, Constant):
                 return None
             case Operation("coalesce", operands):
                 present = [item for item in operands if not is_null(self.evaluate_term(item))]

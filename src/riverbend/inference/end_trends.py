@@ -190,6 +190,8 @@ class _Trends:
             return frozenset()
         if build.is_operation(node, "or"):
             trends = [self._derive_operand_trend(item, node.arguments) for item in node.arguments]
+        elif self._is_disjunction(node):
+            trends[0] = self._derive_operand_trend(node.arguments[0], node.arguments[2:])
         if equivalent := _rewrite_operation(node):
             trend = self.derive_trend(equivalent)
             if equivalent in self._outcomes:
@@ -197,24 +199,35 @@ class _Trends:
             return trend
         return _merge_trends(map(_convert_trend, trends, self._list_rules(node, trends)))
 
+    def _is_disjunction(self, node: Expression) -> bool:
+        """Return whether node is CASE WHEN test THEN TRUE ELSE other END."""
+        match node:
+            case Operation("case", (_, result, _)) if node.type == BOOLEAN:
+                return not get_column_names(result) and self._is_always(result, True, offset=1)
+        return False
+
     def _derive_operand_trend(self, test: Expression, operands: Sequence[Expression]) -> _Trend:
         """Return the trend of an operand of OR, without a fall after another has become TRUE."""
         trend = self.derive_trend(test)
         rising = [item for item in operands if not _can_change(self.derive_trend(item), "-n")]
         if not (rising and _can_change(trend, "-")) or _can_change(trend, "+"):
             return trend
-        for entry, part in itertools.product(
-            self._follow_up.entries, self._list_falling_tests(test)
-        ):
+        pairs = itertools.product(self._follow_up.entries, self._list_falling_tests(test))
+        is_replaced = all(self._is_replaced(part, rising, entry) for entry, part in pairs)
+        return _convert_trend(trend, {"v": "v", "n": "n"}) if is_replaced else trend
 
-            def is_true(node: Expression, offset: int, entry: Entry = entry) -> bool:
-                patient = DatedPatient(self._follow_up, entry, self._moved, offset)
-                return decide_condition(patient.evaluate_term(node)) is True
+    def _is_replaced(self, test: Expression, others: Sequence[Expression], entry: Entry) -> bool:
+        """Return whether one of others is TRUE on the first day on which test need not be."""
 
-            offset = bisect.bisect_left(_OFFSETS, True, 1, key=lambda day: not is_true(part, day))
-            if not any(is_true(item, offset) for item in rising):
-                return trend
-        return _convert_trend(trend, {"v": "v", "n": "n"})
+        def is_true(node: Expression, offset: int) -> bool:
+            patient = DatedPatient(self._follow_up, entry, self._moved, offset)
+            return decide_condition(patient.evaluate_term(node)) is True
+
+        if not is_true(test, 1):
+            # A start on the last day of a study has no follow-up.
+            entry = entry._replace(start=entry.start - 1)
+        offset = bisect.bisect_left(_OFFSETS, True, 1, key=lambda day: not is_true(test, day))
+        return any(is_true(item, offset) for item in others)
 
     def _list_falling_tests(self, test: Expression) -> list[Expression]:
         """Return the conjuncts through which test can fall, without their handling of NULL."""
