@@ -40,5 +40,23 @@ These corrections were tried, with 200 fits each:
 The first three raise the error more than they lower the bias. The last lowers both, but leaves the bias at half a standard error. It also changes the release of every approved Cox model,
 and takes epsilon from the other sums: on a cohort in which 14% have the event, which has no bias, the estimates deviate 11% more.
 
+A rule of statistic version 5 would spare approved models, so the fourth was tried again on cohorts that had not chosen its constant. Each has 200 fits with 12 hospitals at epsilon 1.
+The error is the root mean square distance of the exposure's coefficient from the pooled fit, and the coverage is the least of any term's.
+
+| Cohort, by its share of events | Error at 1, 2 and 4 times the weight | Coverage at 1 and 4 times | Fits with an estimate at 1 and 4 times |
+|---|--:|--:|--:|
+| 100% of 60,000 | 0.052, 0.047, 0.047 | 92.5%, 97.9% | 187, 191 |
+| 100% of 120,000, two terms | 0.052, 0.037, 0.033 | 94.9%, 99.5% | 198, 192 |
+| 100% of 40,000, Gaussian | 0.0134, -, 0.0102 | 100%, 100% | 200, 200 |
+| 69% of 100,000, two terms | 0.0090, -, 0.0079 | 98.5%, 99.0% | 197, 200 |
+| 31% of 60,000 | 0.0087, 0.0096, 0.0110 | 100%, 100% | 199, 197 |
+| 11% of 150,000, two terms | 0.0089, 0.0096, 0.0107 | 99.0%, 99.0% | 199, 195 |
+| 10% of 50,000, two terms, Gaussian | 0.0043, -, 0.0046 | 100%, 100% | 200, 200 |
+| 3% of 200,000 | 0.0094, -, 0.0113 | 100%, 100% | 200, 198 |
+| 50,000 of `benchmarks.models`, in pooled standard errors (median) | 3.4, -, 3.7 | 99.5%, 99.6% (mean) | 73, 42 |
+
+**It failed, and was not kept.** Where nearly all have the event, the error falls by 9 to 37%, and a bias of 0.2 to 0.6 standard errors remains. Where at most a third have it, as in most studies, the Laplace error
+rises by 20 to 26%, and the benchmark's cohort loses 42% of its estimates, each after a full charge. Twice the weight costs those cohorts 8 to 10%, and also leaves the bias. The weights are part of the approved release, so they cannot follow the share of events.
+
 **Test.** `test_cox_model_of_one_year_in_years` and `test_cox_model_in_which_every_patient_has_the_event` in `tests/inference/test_model_coverage.py`.
 `test_cox_model_with_a_common_event_has_no_bias` is an expected failure.

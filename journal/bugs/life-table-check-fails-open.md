@@ -24,10 +24,13 @@ Among 1,000 mutated tables one had no possible start, and raised an OverflowErro
 - An exclusion by a window that begins after the start, also before a landmark that is written `last - start - 365` and not `last - (start + 365)`.
 - A calendar period on `treated`, if the time is `greatest(last, treated) - start`.
 
-**Limits.** A condition that reads no date of the end's table remains a [choice of cohort](life-table-filter-on-a-copy.md), and so does a count of distinct dates or years. The proof is not required of a time that is a stored
-number, whose start and end are one row's, or that is the first of `admit_date + length_of_stay`. The two earlier checks still apply to those, and they stay because a request of an earlier release may have no schema.
+**Limits.** A condition that reads no date of the end's table remains a [choice of cohort](life-table-filter-on-a-copy.md), and so does a count of distinct dates or years. The two earlier checks stay, since they also cover limits through other rows on a stored number.
 
-**What remains (open).** An independent model reviewer tried those times in process. A length of stay under `start + days <= DATE '2020-12-31'` or `days % 30 = days` is accepted, and so is a calendar limit on a first discharge.
-Each drops later times without a notice. The bias was not measured, and no fix has been tried.
+**A time that one row has.** An independent model reviewer found that a length of stay under `start + days <= DATE '2020-12-31'` or `days % 30 = days` was accepted, and so was a calendar limit on a first discharge.
+The proof was required only of a difference between two rows' dates. Now a stored number, the stay in `admit_date + length_of_stay`, and the end date of the start's own row also rise in it. No later row is assumed, and the filters
+that select the row remain the cohort's definition. On 8 ways to compute such a time, invalid tables that were accepted fell from 56 of 56 to 0, and other tables that were refused rose from 1 of 176 to 9. The 8 new ones require a visit
+after the discharge, which a longer stay can fail. The analysis raised no error on 241 shipped and 521 generated statistics.
 
-**Tests.** `tests/inference/test_limited_keys.py`. The expected failures are in `tests/inference/test_unproved_limits.py`.
+That costs a refusal of `year(discharged) = 2020` after the stay has been picked, whose bias is small if stays are short. The same test before the pick is accepted. The bias of these forms was not measured.
+
+**Tests.** `tests/inference/test_limited_keys.py` and `tests/inference/test_unproved_limits.py`. [Further forms](life-table-limited-through-its-event.md) were found later.

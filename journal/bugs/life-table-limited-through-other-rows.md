@@ -1,4 +1,4 @@
-# A survival curve missed a limit that SQL sets through other rows (partly open)
+# A survival curve missed a limit that SQL sets through other rows
 
 An independent model tester found three forms: `NOT EXISTS` of a later visit, `HAVING max(x)` beside `arg_min(x, ...)`, and an inner join with the events of a window. Each drops the patients with a
 later time, and the estimate had no notice.
@@ -32,11 +32,14 @@ The first evaluation of flags also looked through `sum(flag) > 0`, and refused i
 
 **Cost.** A submission with two counts by a number binds its SQL once more. The median check of the table's requests rose from 0.04 to about 0.07 s.
 
-**Limits.** A request of a release before 0.5 has no record, so the estimator binds its SQL with the shipped schemas. If it reads a column that none of them has, the limit stays unnoticed.
-Fetching the datasets' schemas would make the verdict depend on the hub, without which a stored result must be readable. The shipped ranges prove no upper limit redundant, since a hospital's can be wider.
+**Earlier requests.** A request of a release before 0.5 has no record. The estimator first bound its SQL with the shipped schemas only, so a limit stayed unnoticed if it read a column that none of them has.
+An independent model tester pointed out that a result must be readable without the hub, but may use it. The client now fetches the datasets' schemas when it reads such a result, and stores them beside it. A catalog's query has them already.
+If no fetched or shipped schema binds the SQL, the estimator refuses, and says to read the result again. The table stays readable.
 
-A condition that drops only some of the later patients was not noticed until [the check required a proof](life-table-check-fails-open.md), as in `died OR NOT EXISTS (...)`. An attempt refused each undecided `OR` with an operand that certainly fails. It found that form, and refused
+That costs one call, or 1 s for each read while the hub is down and the schemas are not stored. It also refuses a valid earlier table over its own columns whose datasets are all gone, or whose SQL the compiler now refuses.
+
+**Limits.** A condition that drops only some of the later patients was not noticed until [the check required a proof](life-table-check-fails-open.md), as in `died OR NOT EXISTS (...)`. An attempt refused each undecided `OR` with an operand that certainly fails. It found that form, and refused
 two of four cohorts without a limit on the time, such as "died within a year, or observed for longer" from two OMOP tables. Those are the more common, so it was dropped. A criterion such as no later
 cancer diagnosis is a choice of cohort, as [before](life-table-filter-on-a-copy.md), and so is a limit on the rows of another table than the time's.
 
-**Tests.** `tests/inference/test_limited_keys.py`, whose expected failure is the earlier request with its own column.
+**Tests.** `tests/inference/test_limited_keys.py`, and `test_an_earlier_life_table_gets_and_keeps_the_schemas_of_its_run` in `tests/inference/test_fits.py`.
