@@ -113,6 +113,13 @@ def test_a_limit_through_other_rows_on_only_some_patients_is_refused():
         inference.estimate_survival(result, "t", "d", "n")
 
 
+def test_a_window_on_a_counted_date_is_found_although_it_is_never_null():
+    source = build_request_source(life_tables.LAST_VISIT, "WHERE death <= start + 900")
+    source["sql"] = source["sql"].replace("count_if(died)", "count(death)")
+    [warning] = check_draft(load_request_draft(source), SCHEMA).warnings
+    assert "would be refused: `death <= start + 900` in sql" in warning
+
+
 def test_a_submitted_request_records_its_limited_keys():
     draft = load_request_draft(build_request_source(FOLLOW_UPS["entry"], LIMITS[0]))
     author = types.SimpleNamespace(name="rika")

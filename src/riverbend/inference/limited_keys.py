@@ -58,7 +58,7 @@ from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.binder.expressions import bind_expression
 from riverbend.query.binder.scopes import QueryBlock
 from riverbend.query.compiler import bind_statistic
-from riverbend.query.syntax.parsing import parse_sql
+from riverbend.query.syntax.parsing import get_function_name, parse_sql
 from riverbend.system.errors import InvalidRequestError
 
 # These rise with their first argument.
@@ -94,9 +94,13 @@ def list_limited_keys(
 def _find_keys(statistic: Statistic, schema: Schema) -> Iterator[tuple[str, str]]:
     limits.raise_recursion_limit()
     labels: dict[Expression, str] = {}
+    # The plan has count(*) for count(x) if a condition excludes NULL.
+    count_arguments: list[Expression] = []
 
     def bind_node(block: QueryBlock, node: exp.Expr) -> Expression:
         expression = bind_expression(block, node)
+        if node.parent and get_function_name(node.parent) == "count":
+            count_arguments.append(expression)
         if isinstance(node, exp.Predicate) and not node.find(exp.Query):
             labels.setdefault(expression, text := node.sql("duckdb")[:_MAX_LABEL_LENGTH])
             # A conjunction, as of BETWEEN, is split, and a negation changes the operator.
@@ -114,7 +118,9 @@ def _find_keys(statistic: Statistic, schema: Schema) -> Iterator[tuple[str, str]
             parts = (
                 part for item in aggregation.contributions for part in (item.condition, item.value)
             )
-            counted = [terms.translate_value(part, rows) for part in parts if part]
+            counted = [
+                terms.translate_value(part, rows) for part in (*parts, *count_arguments) if part
+            ]
             for key, value in zip(aggregation.table.keys, aggregation.keys, strict=True):
                 # A limit of the inference or of DuckDB leaves no proof, and refuses no request.
                 with contextlib.suppress(InvalidRequestError):
