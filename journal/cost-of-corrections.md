@@ -26,7 +26,7 @@ Earlier, with only the correction of the padding, three starts alternated with a
 
 ### Imported files
 
-These starts used the commands in [performance](../docs/performance.md#burst), on five virtual machines with 32 cores each. Only rows of one machine are comparable. Machines B and C also traced every job.
+These starts used the commands in [performance](../docs/performance.md#burst), on six virtual machines with 32 cores each. Only rows of one machine are comparable. Machines B and C also traced every job.
 The two fixes are those of [the nodes' memory](bugs/imported-segments-exceed-planned-memory.md) and of [hedges](bugs/hedges-overload-contended-cores.md). The ledgers reconciled in every start.
 
 | Machine | Code | Statistics | Incomplete runs of each start's two bursts | p99, s | CPU s of a burst |
@@ -41,10 +41,13 @@ The two fixes are those of [the nodes' memory](bugs/imported-segments-exceed-pla
 | D | bb2fdd05, both fixes | `evaluation` | 0 in three starts | 18.7, 15.4; 16.8, 18.1; 15.9, 15.9 | 451 to 563 |
 | E | 0e40c78b, with column forms that follow from the schema | `evaluation` | 0 in three starts | 21.4, 18.9; 19.0, 18.1; 17.5, 18.9 | 524 to 578 |
 | E | The same | `validation`, newly written | 0 in three starts | 9.2, 10.2; 7.7, 8.7; 7.9, 8.8 | 223 to 282 |
+| F | d4ba669e, also without wavelet trees | `evaluation` | 0 in three starts | 23.8, 21.3; 20.8, 25.3; 19.7, 18.4 | 551 to 727 |
+| F | The same | `validation` | 0 in three starts | 9.4, 9.3; 9.5, 10.3; 8.4, 7.5 | 214 to 276 |
 
 The two rows of machine D alternated. There the memory fix alone completed every run, once only just, and deferred hedges saved about an eighth of the CPU time. Machine B seems to have been slower, and both fixes
 together were not measured on it. No start had more than two bursts, and [margins still grow](bugs/burst-spends-timing-evidence.md#what-remains-open) with each.
 The wider columns of machine E raised the peak memory from about 100 to 111 GB. Their cost in time was not measured on one machine.
+Neither was that of dropping the trees: machine F waited 14 to 160 s for its host's CPUs in each start of `evaluation`, and machine E 2 to 10 s. The import of all data took 579 s there, against 294 s.
 
 ## Availability and accuracy
 
