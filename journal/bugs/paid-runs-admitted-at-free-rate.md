@@ -6,7 +6,7 @@
 
 **Cause.** The hub applied the rate of all of a hospital's answers to any run, until the hospital reported its queue of debits.
 
-**Fix.** That rate applies only to runs that allow reuse. None was then late, 81 to 83 were refused without a charge, and both hospitals spent 0.65.
+**Fix.** That rate applies only to runs that allow reuse. In 8 of 9 bursts none was then late, and 81 to 84 were refused without a charge. In the ninth, 3 were late, while the cluster shared 3 cores with three other test runs.
 By itself, that slowed 500 runs without reuse that named a hospital with a budget of 0 from 3.2 s to 14.3 s, since its window is 0 too. Such a hospital debits nothing, so it now delays no run, and they took 4.3 s.
 
 **Cost.** Runs without reuse that a hospital with `escrow_allowance` 0 declines are delayed as if it debited them.

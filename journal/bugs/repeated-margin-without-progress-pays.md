@@ -6,7 +6,7 @@
 
 **Cause.** `no_progress` had come to depend on the affordable epsilon, but the client recorded the end of a call at the hub only for `unaffordable` or a refusal.
 
-**Fix.** It records the end for `no_progress` too.
+**Fix.** It records the end for `no_progress` too. None of 150 repeated calls was then charged.
 
 **Cost.** Such a call binds one more key, which is free. A repetition by a client without the stored report returns the same run, but states `unaffordable` as the reason.
 
