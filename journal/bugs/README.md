@@ -3,6 +3,7 @@
 - ["The latest matching visit" returned the wrong row, and one patient switched that on for all](latest-match.md)
 - [1,650 connected researchers stopped the hub](connections-exhaust-descriptors.md)
 - [A CSV float that had lost digits became another code](import-float-digits.md)
+- [A Cox fit of a large cohort detected its limit only in the last round](cox-limit-detected-too-late.md)
 - [A Cox model was biased with times in years, and when nearly all patients had the event (partly open)](cox-model-biased-under-noise.md)
 - [A Gaussian refinement did not wait for earlier checked runs](refinement-skips-wait.md)
 - [A NULL in a subtotal lost its key's type](null-loses-type.md)
@@ -22,6 +23,7 @@
 - [A bounded mean across patients was refused as an overflow](bounded-mean-refused.md)
 - [A budget year opened up to 5 s late](year-opens-late.md)
 - [A call outlasted `timeout_seconds` while its connection was transferring](transfer-outlasts-timeout.md)
+- [A cancelled call releases the reservation of a concurrent call with its `fit_id` (open)](failed-call-releases-shared-reservation.md)
 - [A catalog's exact count had a wide interval, and a whole prefix an open one](catalog-intervals-too-wide.md)
 - [A catalog's replaced run was shown as its published one](replaced-catalog-run-seems-published.md)
 - [A change that was in force was refused if its hospital was restored during the call](repeated-change-refused-after-restore.md)
@@ -113,6 +115,7 @@
 - [A learner that was gone kept a hub from recovering its lost blobs](absent-learner-blocks-recovery.md)
 - [A ledger entry showed the author's aliases to the data owner](ledger-entry-aliases.md)
 - [A left join treated a match that only noise selected as certain](left-join-uncertain-match.md)
+- [A life table was limited through its event or a join, and a valid OR was refused (partly open)](life-table-limited-through-its-event.md)
 - [A life table's check accepted every condition that it could not decide](life-table-check-fails-open.md)
 - [A linear model's intervals covered 75% when the variance differed between groups](linear-model-assumed-one-variance.md)
 - [A link that stalls made a large upload start again](stalling-link-restarts-upload.md)
@@ -167,7 +170,9 @@
 - [A removed hospital's import failed after 30 s](removed-hospital-cannot-import.md)
 - [A removed hub machine was elected after a restore, and brought back its old members](removed-machine-wins-after-restore.md)
 - [A repeated fit paid again if a list parameter had another order](fit-depends-on-list-order.md)
+- [A repeated plain run skips its wait for a fit (open)](repeated-run-skips-wait-for-fit.md)
 - [A repeated relative margin planned a refinement that its own probe had made too costly](repeated-margin-forgets-probe.md)
+- [A repeated relative margin that had ended as `no_progress` paid for more steps](repeated-margin-without-progress-pays.md)
 - [A repeated submission computed a stored result again](stored-result-computed-again.md)
 - [A repetition that the message called safe paid twice, and `catalog refresh` ran any request](advised-repetition-pays-twice.md)
 - [A replacement at a dead member's address answered for that member](replacement-answers-for-dead-member.md)
@@ -216,6 +221,7 @@
 - [A revoked request's values went to another request, and a takeover excluded an approved one for the year](revoked-values-reach-other-request.md)
 - [A rolling restart failed a lone costly run](rolling-restart-long-job.md)
 - [A rolling restart of the hub let a later margin pass a fit](hub-restart-reorders-reservations.md)
+- [A run that arrived during a fit's check took the fit's budget](run-passes-check-of-fit.md)
 - [A run that was refused was admitted and charged later](refused-run-admitted-by-delayed-copy.md)
 - [A scan of under a second was padded to 29 s, and padding never recovered](parts-multiply-setup-time.md)
 - [A second reboot of the hub erased the evidence of its rollback](second-reboot-hides-rollback.md)
@@ -241,7 +247,7 @@
 - [A sum of no values counted as 0 in aggregates over cells](sum-of-no-values.md)
 - [A survival curve accepted a life table that had lost times](life-table-with-lost-times.md)
 - [A survival curve missed a filter on a second copy of its time](life-table-filter-on-a-copy.md)
-- [A survival curve missed a limit that SQL sets through other rows (partly open)](life-table-limited-through-other-rows.md)
+- [A survival curve missed a limit that SQL sets through other rows](life-table-limited-through-other-rows.md)
 - [A takeover charged a researcher past her daily cap](takeover-passes-pace-limits.md)
 - [A test's copy of a killed leader lacked an acknowledged entry](test-backup-lacks-acknowledged-entry.md)
 - [A text that import never stores was charged, and counted 0](padded-text-counts-zero.md)
@@ -348,6 +354,7 @@
 - [Closures above the command limit were dropped, and a hub restore then lost results](oversized-settlement-drops-closures.md)
 - [Codes within quotes imported without a note, and counted 0](wrapped-codes-import-silently.md)
 - [Concurrent backups to one path overwrote each other](concurrent-backups-overwrite.md)
+- [Concurrent calls with one idempotency key used up each other's attempts](concurrent-copies-use-up-attempts.md)
 - [Correcting a slow hub clock across a restart of the whole hub closed open runs early](corrected-clock-closes-run-early.md)
 - [Costly runs, large results or one approval took every worker](workers-all-taken.md)
 - [Ctrl-C at a prompt exited with 1, not 130](interrupt-at-prompt.md)
@@ -435,6 +442,7 @@
 - [Padding excluded an idle hospital from costly runs](costly-runs-exclude-hospital.md)
 - [Padding grows during a year, until runs miss their deadlines (open)](padding-grows-during-the-year.md)
 - [Pages and reports stated epsilon where the budget lost another amount](stated-cost-is-not-the-charge.md)
+- [Paid runs were admitted at the rate of the free runs before them](paid-runs-admitted-at-free-rate.md)
 - [Parsed text overflowed silently, or depended on the machine's time zone](overflow-and-time-zone-of-parsed-text.md)
 - [Printing a paid result ended in a traceback](result-output-tracebacks.md)
 - [Queries of a catalog silently omitted patients and hospitals](catalog-omits-patients.md)
