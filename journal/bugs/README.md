@@ -21,6 +21,7 @@
 - [A blob whose fsync had failed counted as a verified copy](failed-blob-sync-counts-as-copy.md)
 - [A bound key named its failed check for good](bound-key-returns-its-check.md)
 - [A bounded mean across patients was refused as an overflow](bounded-mean-refused.md)
+- [A browser test read the ledger before its run was debited](test-reads-ledger-before-the-run.md)
 - [A budget year opened up to 5 s late](year-opens-late.md)
 - [A call outlasted `timeout_seconds` while its connection was transferring](transfer-outlasts-timeout.md)
 - [A cancelled call releases the reservation of a concurrent call with its `fit_id` (open)](failed-call-releases-shared-reservation.md)
@@ -517,6 +518,7 @@
 - [The slices of an upload grew until other runs missed their deadline](slices-grow-without-limit.md)
 - [The slow clock of an absent hub replica closed a run early](absent-slow-clock-closes-run.md)
 - [The synthea schema refused Synthea's own exports](import-synthea-amounts.md)
+- [The test of 400 queued runs without an escrow window failed on an overloaded machine](serial-crash-test-under-overload.md)
 - [The undo brought back a named cap that a revoked data owner had removed](undo-restores-named-cap.md)
 - [The undo of a revoked certificate's changes left grants, and raised a budget](undo-of-revoked-changes-grants.md)
 - [The undo of a revoked operator's change repeated the change that it had replaced](undo-repeats-replaced-change.md)

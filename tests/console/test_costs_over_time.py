@@ -103,7 +103,7 @@ def test_pages_follow_the_ledger_over_days_and_into_a_new_year(
 
             wait_until(has_reported_day)
             request = approve_study(cluster, submit_study(cluster, **fields))
-            stated = start_run(rika_page, request, check_page, "1 of 1 hospital")
+            stated = start_run(rika_page, request, check_page, "1 of 1 hospital contributed")
             wait_for_settlement(cluster, "hospital-01")
             charge = sum_ledger(owner, date.year, request_id=request.id)
             assert format_amount(charge) == stated
