@@ -27,7 +27,7 @@ async def test_power_loss_of_a_group_and_of_the_network_loses_nothing(tmp_path):
                 await faults.repair_all()
                 await scenario.complete_runs(request_id)
     assert dropped_write_count
-    assert not scenario.report.counts["Exclusion deadline"]
+    assert not scenario.report.counts["Exclusion deadline"], scenario.report.counts
 
 
 @pytest.mark.parametrize("fault", ["is_full", "fails_next_sync"])

@@ -75,6 +75,10 @@ class Workload:
         self.author, *self._collaborators = recorder.researchers[:_MAX_RESEARCHER_COUNT]
         self._request_ids, self._authors = [], {}
         self._tasks = set()
+        # While a dataset has this many open runs, generate_load uses the other datasets.
+        self.max_open_counts = {}
+        # The datasets of each run, from the start of its submission to its refusal or result.
+        self._open_runs = {}
 
     def start_task(self, coroutine):
         """Run coroutine in the background. wait_for_tasks raises its exception, if any."""
@@ -151,8 +155,11 @@ class Workload:
 
     async def submit_run(self, run, address=""):
         """Submit run, and wait for its result in the background if it is admitted."""
+        self._open_runs[run.id] = run.datasets
         operation = await retry_call(functools.partial(self.recorder.submit_run, run), address)
-        if not operation.error:
+        if operation.error:
+            self._open_runs.pop(run.id, None)
+        else:
             self.runs.append(run)
             self.start_task(self.read_result(run))
             if len(self.runs) % _RUNS_PER_PROVISIONAL_READ == 0:
@@ -172,6 +179,7 @@ class Workload:
             if (await retry_call(functools.partial(repair, run))).error == "ConflictError":
                 break
             await asyncio.sleep(_RETRY_DELAY_SECONDS)
+        self._open_runs.pop(run.id, None)
         if operation.view and self.recorder.keeps_results:
             self.results[run.id] = operation.view.result
         return operation
@@ -194,12 +202,22 @@ class Workload:
         operation = await self.submit_run(run)
         return operation if operation.error else await self.read_result(run)
 
-    async def race_decisions(self, kind="reject"):
+    def _list_available_datasets(self, datasets):
+        """Return the datasets that are below their max_open_counts."""
+        full_datasets = {
+            dataset
+            for dataset, max_count in self.max_open_counts.items()
+            if sum(dataset in names for names in self._open_runs.values()) >= max_count
+        }
+        return [dataset for dataset in datasets if dataset not in full_datasets]
+
+    async def race_decisions(self, kind="reject", datasets=None):
         """Send a request's last approval, a decision of kind and a run at once. Return its id.
 
         The two decisions go to different replicas, of one hospital or of two.
         """
-        datasets = self.random.sample(self.datasets, min(3, len(self.datasets)))
+        datasets = datasets or self.datasets
+        datasets = self.random.sample(datasets, min(3, len(datasets)))
         request_id = await self.submit_request(self.build_source(datasets, max_runs=2))
         await self.approve_request(request_id, datasets[1:])
         rival_dataset = self.random.choice(datasets[:2])
@@ -221,6 +239,8 @@ class Workload:
         return request_id
 
     async def _submit_random_run(self, request_id, datasets):
+        if not (datasets := self._list_available_datasets(datasets)):
+            return
         size = self.random.randint(1, len(datasets))
         run = self.plan_run(request_id, self.random.sample(datasets, size))
         # A tenth are also submitted to a second replica, as a retry after a timeout would be.
@@ -248,8 +268,9 @@ class Workload:
 
     async def _race_random_decision(self):
         kind = self.random.choice(["reject", "reject", "revoke", "withdraw"])
-        with contextlib.suppress(RequestRefusedError):
-            await self.race_decisions(kind)
+        if datasets := self._list_available_datasets(self.datasets):
+            with contextlib.suppress(RequestRefusedError):
+                await self.race_decisions(kind, datasets)
 
     async def _repeat_task(self, rate_per_second, function, *arguments):
         while True:
