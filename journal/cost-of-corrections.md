@@ -24,6 +24,31 @@ Earlier, with only the correction of the padding, three starts alternated with a
 | p99 of the second, s | 13.7, 14.5, 14.7 | 14.0, 13.8, 13.3 |
 | Incomplete runs, of 3,000 | 0 | 0 |
 
+### The comparison repeated at 55ee2779
+
+168bdbac alternated three times with 55ee2779 on another virtual machine with 32 AMD EPYC cores and 126 GiB, with the command above and no warm-up. Each start generated its 1.2 billion rows and deleted them afterwards,
+because the commits store different column forms and the disk holds only one copy. `shares_cores` is off by default at 55ee2779. At 168bdbac this switched it off:
+
+    sed -i 's/shares_cores=group in worker_counts and not settings.data_files/shares_cores=False/' src/riverbend/deploy/provisioning.py
+
+That checkout also got `describe_completion` from the later `benchmarks/measurement.py`, which only prints counts. These are all six starts, in their order. Pairs are the two bursts, and the wait covers the whole start, generation included.
+
+| Start | Commit | Wait for the host's CPUs, s | Runs not complete, of 500 and 500 | p50, s | p99, s | CPU s | Of those, in workers | Settled debits, of 12,050 |
+|--:|---|--:|---|---|---|---|---|--:|
+| 1 | 168bdbac | 1,502 | 331, 404 | Infinite | Infinite | 735, 692 | 516, 427 | 10,615 |
+| 1 | 55ee2779 | 27 | 0, 0 | 23.0, 13.9 | 30.1, 16.5 | 899, 493 | 710, 370 | 12,050 |
+| 2 | 168bdbac | 112 | 84, 97 | 21.2, 21.3 | Infinite | 776, 625 | 567, 399 | 11,747 |
+| 2 | 55ee2779 | 50 | 0, 0 | 13.6, 12.4 | 20.4, 14.8 | 630, 436 | 506, 332 | 12,050 |
+| 3 | 168bdbac | 2 | 102, 0 | 21.3, 16.6 | Infinite, 26.8 | 713, 564 | 520, 378 | 11,904 |
+| 3 | 55ee2779 | 15 | 0, 0 | 12.8, 12.8 | 21.2, 14.8 | 631, 441 | 517, 340 | 12,050 |
+
+The ledgers reconciled in every start, and no values were checked. 55ee2779 completed all 3,000 runs, and 168bdbac left 1,018 incomplete, three of which failed. The first pair says little, since the host took much more CPU from 168bdbac.
+In the other two, 55ee2779 used 11 to 30% less CPU time per burst, most of it saved outside the workers. So the corrections again cost no time that this shows, against 168bdbac without `shares_cores`. That commit's own default, with `shares_cores`, was not measured here.
+
+- The first burst of 55ee2779 had no slack: its slowest run took 30.4 s, with a deadline of 30 s. It used 899 CPU s, where the same traffic later used 630. The cause was not found, and the wait for the host's CPUs was short.
+- The generated data grew from 41.8 to 44.7 GB, and the nodes' private memory stayed at 27 to 28 GB.
+- The best start of 35bb7982 above, with p99 of 17.3 and 11.1 s, was faster than any of 55ee2779. It ran on another machine, where 168bdbac also had a lower p50 in its best first burst, so this neither shows nor excludes a cost of the later corrections.
+
 ### Imported files
 
 These starts used the commands in [performance](../docs/performance.md#burst), on six virtual machines with 32 cores each. Only rows of one machine are comparable. Machines B and C also traced every job.
