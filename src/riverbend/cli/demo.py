@@ -19,7 +19,8 @@ from riverbend.views.formatting import SHORT_ID_LENGTH
 
 _TOTAL_ROWS = 3_000_000
 _PARAMETERS = {"pattern": "E11%"}
-_CATALOG_SQL = "SELECT sum(n) AS patients FROM cells WHERE condition = 'E11' AND age_band >= 60"
+# The true count, about 38,000, is 6.4 standard deviations of the noise in these 72 cells.
+_CATALOG_SQL = "SELECT sum(n) AS patients FROM cells WHERE condition = 'E11' AND age_band >= 30"
 
 
 @click.command("demo")
@@ -106,7 +107,9 @@ def _publish_catalog(cluster: LocalCluster, rika: Client) -> str:
 
 
 def _query_catalog(colleague: Client, catalog_id: str) -> None:
-    print_text(f"\n7. {colleague.name} counts older patients with diabetes, without an approval.\n")
+    print_text(
+        f"\n7. {colleague.name} counts diabetes patients from age 30, without an approval.\n"
+    )
     print_text(f"   {_CATALOG_SQL}\n")
     with show_progress("Loading the cells"):
         result = colleague.query_catalog(catalog_id, _CATALOG_SQL)
