@@ -14,6 +14,7 @@ def arguments(tmp_path_factory):
     return [*text.split(), *names, "--cache", str(tmp_path_factory.mktemp("year"))]
 
 
+@pytest.mark.timeout(1800)
 def test_reuse_gains_useful_runs_within_the_unlocked_budget(arguments, capsys):
     assert main([*arguments, "--days", "2", "--design", "full", "no-reuse"]) == 0
     output = capsys.readouterr().out

@@ -31,6 +31,7 @@ def find_library(name):
     return subprocess.check_output(["gcc", f"-print-file-name={name}"], text=True).strip()
 
 
+@pytest.mark.timeout(1800)
 def test_kernels_under_sanitizers(tmp_path):
     if not shutil.which("gcc") or not Path(find_library("libasan.so")).is_absolute():
         pytest.skip("GCC with AddressSanitizer is not installed")

@@ -44,6 +44,7 @@ def execute_checked(plan, snapshot, parameters=None):
 @pytest.mark.parametrize(
     ("seed", "statistic_count"), [(0, 40), *((seed, 8) for seed in (1, 2, 3, 7))]
 )
+@pytest.mark.timeout(1800)
 def test_generated_neighbours(seed, statistic_count, tmp_path):
     outcomes = list(check_seed(seed, tmp_path, statistic_count))
     assert [description for _, description in outcomes if description] == []

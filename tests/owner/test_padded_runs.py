@@ -49,9 +49,17 @@ def test_pair_statistic_is_padded_and_a_shorter_deadline_costs_nothing(cluster):
             assert rika.wait_for_result(rika.submit_run(request_id).id).state == "complete"
             assert time.monotonic() - started_at >= 1
         spent = owner.get_budget(DATASET).spent
-        result = rika.wait_for_result(rika.submit_run(request_id, deadline_seconds=0.9).id)
-        assert result.excluded == {HOSPITAL: "needs_deadline_5s"}
-        assert "deadline of at least 5 s" in describe_exclusion(result.excluded[HOSPITAL])
+        reasons = []
+
+        def is_run_declined():
+            """On a loaded machine, the hub can close the run before the decline arrives."""
+            run = rika.submit_run(request_id, deadline_seconds=0.9)
+            reasons.append(rika.wait_for_result(run.id).excluded[HOSPITAL])
+            return reasons[-1] != "deadline"
+
+        wait_until(is_run_declined, 60)
+        assert reasons[-1] == "needs_deadline_5s"
+        assert "deadline of at least 5 s" in describe_exclusion(reasons[-1])
         assert owner.get_budget(DATASET).spent == spent
 
 

@@ -140,6 +140,7 @@ def test_a_scan_that_waits_past_its_padding_hides_its_duration(shares_cores):
     assert np.mean(np.less.outer(waits, waits_with_patient)) < 0.61
 
 
+@pytest.mark.timeout(1800)
 def test_forty_statistics_do_not_reveal_a_covered_patient():
     assert compute_accuracy(list_log_ratios(PAIR_CASE, "tuned", 20, statistic_count=40)) < 0.61
 

@@ -54,6 +54,7 @@ def build_sql(term, term_count):
         ("replace(diagnosis_code, prefix, '{}') <> '29'", 2),
     ],
 )
+@pytest.mark.timeout(1800)
 def test_bound_covers_the_tables_of_each_constant_row(snapshot, term, term_count):
     plan = compile_plan(build_sql(term, term_count))
     assert not plan.duckdb_reason

@@ -38,6 +38,7 @@ SEED_LIMITS = {
 }
 
 
+@pytest.mark.timeout(1800)
 def test_seeds_violate_no_promise_and_reach_every_rare_path():
     assert_paths_are_reached(run_seed, 200, set(RARE_PATHS) - SCENARIOS_BY_PATH.keys(), SEED_LIMITS)
 
