@@ -1,6 +1,7 @@
 """A time without a zone is local, and one with a zone needs time_zone, whatever the other rows."""
 
 import datetime
+import struct
 import zoneinfo
 
 import pytest
@@ -81,3 +82,21 @@ def test_other_literals_in_date_format_are_read(tmp_path, time_format, time_text
         f'date_format = "%Y-%m-%d {time_format}"\n',
     )
     assert import_values(tmp_path, DAY, content, mapping + BERLIN) == [expected]
+
+
+def test_a_zone_file_without_transitions_follows_its_rule(tmp_path):
+    """A slim TZif file leaves recent times to its footer. The machine's own Berlin is at +1."""
+    block = b"TZif2" + bytes(15) + struct.pack(">6iibb", 0, 0, 0, 0, 1, 4, 0, 0, 0) + b"GMT\0"
+    (directory := tmp_path / "zones/Europe").mkdir(parents=True)
+    (directory / "Berlin").write_bytes(2 * block + b"\nGMT0BST,M3.5.0/0,M10.5.0/1\n")
+    # Summer time begins on 31 March 2024 at 00:00 UTC.
+    texts = ["2023-12-31 23:30", "2024-07-01 22:30", "2024-03-30 23:59", "2024-03-31 23:00"]
+    content = create_csv(*(f"{text}Z" for text in texts))
+    zoneinfo.reset_tzpath([directory.parent])
+    zoneinfo.ZoneInfo.clear_cache()
+    try:
+        dates = import_values(tmp_path, DAY, content, 'time_zone = "Europe/Berlin"')
+    finally:
+        zoneinfo.reset_tzpath()
+        zoneinfo.ZoneInfo.clear_cache()
+    assert sorted(dates) == ["2023-12-31", "2024-03-30", "2024-04-01", "2024-07-01"]

@@ -17,9 +17,11 @@ TIME_PATTERN = (
 # A whole timestamp whose time has a zone or an offset.
 ZONED_TIME_PATTERN = r"(?i).*:\d\d([.,]\d+)?[ \x{202f}]?([AP]M)? ?(Z|UTC|GMT|[+-]\d\d(:?\d\d)?)"
 SECONDS_PER_DAY = 86_400
-# Arrow applies no daylight saving time from 2038 on.
-_END_OF_ARROW_RULES = int(datetime.datetime(2038, 1, 1, tzinfo=datetime.UTC).timestamp())
-_CALENDAR_CYCLE_SECONDS = 146_097 * SECONDS_PER_DAY
+# An instant outside datetime's range takes the offset of the nearest one within it.
+_MIN_INSTANT, _MAX_INSTANT = [
+    int(datetime.datetime(*day, tzinfo=datetime.UTC).timestamp())
+    for day in ((1, 1, 3), (9999, 12, 29))
+]
 
 
 def normalize_times(texts: pa.Array) -> pa.Array:
@@ -53,18 +55,26 @@ def _parse_written_times(texts: pa.Array) -> tuple[pa.Array, pa.Array]:
 
 
 def convert_to_local_seconds(utc_seconds: Array, time_zone: str) -> Array:
-    """Return the wall-clock times in time_zone, which is an IANA name or an offset."""
-    seconds = np.minimum(utc_seconds, _END_OF_ARROW_RULES)
-    local_times = pc.local_timestamp(pa.array(seconds, pa.timestamp("s", time_zone)))
-    offsets = local_times.view(pa.int64()).to_numpy() - seconds
-    if (is_late := utc_seconds > seconds).any() and not time_zone.startswith(("+", "-")):
-        zone = zoneinfo.ZoneInfo(time_zone)
-        elapsed = (utc_seconds[is_late] - _END_OF_ARROW_RULES) % _CALENDAR_CYCLE_SECONDS
-        instants, indexes = np.unique(elapsed - elapsed % 900, return_inverse=True)
-        late_offsets = [
-            datetime.datetime.fromtimestamp(_END_OF_ARROW_RULES + instant, zone).utcoffset()
-            for instant in instants.tolist()
-        ]
-        offsets[is_late] = np.array(late_offsets, "timedelta64[s]").view(np.int64)[indexes]
+    """Return the wall-clock times in time_zone, which is an IANA name.
+
+    Arrow ignores the rule for the times after a zone file's last transition, so this uses zoneinfo.
+    """
+    zone = zoneinfo.ZoneInfo(time_zone)
+    instants = np.clip(utc_seconds, _MIN_INSTANT, _MAX_INSTANT)
+    midnights = instants - instants % SECONDS_PER_DAY
+    offsets = _read_offsets(midnights, zone)
+    has_transition = offsets != _read_offsets(midnights + SECONDS_PER_DAY, zone)
+    offsets[has_transition] = _read_offsets(instants[has_transition], zone)
     local_seconds: Array = utc_seconds + offsets
     return local_seconds
+
+
+def _read_offsets(utc_seconds: Array, zone: zoneinfo.ZoneInfo) -> Array:
+    """Return the UTC offset of zone at each instant, in seconds."""
+    instants = pa.array(utc_seconds).dictionary_encode()
+    offsets = [
+        datetime.datetime.fromtimestamp(item, zone).utcoffset()
+        for item in instants.dictionary.to_pylist()
+    ]
+    seconds = pa.array(offsets, pa.duration("s")).view(pa.int64())
+    return np.array(seconds.take(instants.indices))
