@@ -26,5 +26,6 @@ aggregate's argument is 0 or NULL, and the definition of a flag. A test that onl
 
 **Tests.** `tests/query/test_exclusive_texts.py`, and `test_a_parameter_must_match_a_text_that_the_sql_writes` in `tests/query/test_unmatched_conditions.py`.
 
-**Open.** An independent model tester of SQL showed that a misspelled label in a subquery's flag of 0 and 1 is charged and counts 0. The check follows only Boolean columns to their definitions, and no aggregate on the right of an outer join.
-No fix has been tried. `test_a_misspelled_label_in_an_integer_flag_is_refused` in `tests/query/test_exclusive_texts.py` is the expected failure.
+**Flags of 0 and 1.** An independent model tester of SQL showed that a misspelled label in a subquery's flag was charged and counted 0. The check followed only Boolean columns to their definitions, and no aggregate on the right of an outer join.
+It now follows any column that an aggregate reads or that a condition requires, as with `flag = 1` or `flag > 0`, through projections, group keys and aggregates. A flag that nothing requires, as in `flag = 0`, only excludes rows,
+and stays accepted. So does a flag of a union, whose other branch can match. The test is `test_a_misspelled_label_in_an_integer_flag_is_refused` in `tests/query/test_exclusive_texts.py`.

@@ -110,17 +110,33 @@ def test_tests_of_different_rows_are_independent(sql):
     check_sql(sql)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no flag is resolved")
+FLAGS = "(SELECT patient_id, max({}) AS flag FROM visits GROUP BY 1) USING (patient_id)"
+
+
 @pytest.mark.parametrize(
     "sql",
     [
         "SELECT sum(flag) FROM (SELECT {} AS flag FROM visits)",
-        "SELECT sum(coalesce(flag, 0)) FROM visits LEFT JOIN "
-        "(SELECT patient_id, max({}) AS flag FROM visits GROUP BY 1) USING (patient_id)",
+        "SELECT count(*) FROM (SELECT {} AS flag FROM visits) WHERE flag = 1",
+        "SELECT avg(flag) FROM (SELECT DISTINCT patient_id, {} AS flag FROM visits)",
+        """SELECT sum(x) FROM (SELECT max(flag) AS x FROM (SELECT *, {} AS flag FROM visits)
+            GROUP BY patient_id)""",
+        f"SELECT sum(coalesce(flag, 0)) FROM visits LEFT JOIN {FLAGS}",
+        f"SELECT count_if(flag > 0 AND age > 3), count(*) FROM visits LEFT JOIN {FLAGS}",
+        """SELECT sum(flag) FROM (SELECT (SELECT max({}) FROM visits b
+            WHERE b.patient_id = a.patient_id AND b.age < a.age) AS flag FROM visits a)""",
     ],
 )
 def test_a_misspelled_label_in_an_integer_flag_is_refused(sql):
     flag = "CASE WHEN if(age < 65, 'adult', 'senior') = '{}' THEN 1 ELSE 0 END"
     check_sql(sql.format(flag.format("senior")))
-    with pytest.raises(InvalidRequestError):
+    with pytest.raises(InvalidRequestError, match="its labels are"):
         check_sql(sql.format(flag.format("Senior")))
+
+
+@pytest.mark.parametrize(
+    "value", ["count_if(flag = 0)", "sum(coalesce(flag, 1))", "count_if(flag = 1 OR age > 80)"]
+)
+def test_a_flag_that_is_not_required_may_be_zero(value):
+    flags = FLAGS.format("(if(age < 65, 'adult', 'senior') = 'child')::INT")
+    check_sql(f"SELECT {value} FROM visits LEFT JOIN {flags}")

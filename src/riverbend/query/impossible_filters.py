@@ -7,8 +7,23 @@ from collections.abc import Iterable, Iterator
 
 from sqlglot import exp
 
-from riverbend.model.expressions import BOOLEAN, Constant, Expression, Operation, get_column_names
-from riverbend.model.relations import Filter, Group, Join, Relation, get_inputs
+from riverbend.model.expressions import (
+    BOOLEAN,
+    Column,
+    Constant,
+    Expression,
+    Operation,
+    get_column_names,
+)
+from riverbend.model.relations import (
+    Filter,
+    Group,
+    Join,
+    Project,
+    Relation,
+    get_inputs,
+    walk_relation,
+)
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import Statistic
 from riverbend.query import limits, regression
@@ -23,6 +38,8 @@ from riverbend.query.refusals import RefusalError
 from riverbend.query.syntax.parsing import parse_sql, unwrap_parentheses
 
 _COMPARISONS = ("equal", "less", "less_equal", "greater", "greater_equal", "in")
+# An expression, and the relation whose columns it reads.
+_RowValue = tuple[Expression, Relation]
 
 
 def refuse_impossible_filters(statistic: Statistic, schemas: Iterable[Schema]) -> None:
@@ -72,25 +89,68 @@ def _list_required_relations(root: Relation) -> list[Relation]:
     return list(reversed(relations.values()))
 
 
-def _list_counted(
-    aggregation: Aggregation, relations: Iterable[Relation]
-) -> list[tuple[Expression, Relation]]:
-    """Return each condition under which an aggregate counts a row, with the rows that it tests."""
-    tests = [(sample.condition, aggregation.input) for sample in aggregation.samples]
-    tests += ((item.value, aggregation.input) for item in aggregation.contributions)
-    for group in (node for node in relations if isinstance(node, Group)):
-        tests += ((t, group.input) for a in group.aggregates for t in (a.condition, a.argument))
-    return [(test, rows) for value, rows in tests if (test := _find_condition(value))]
+def _list_counted(aggregation: Aggregation, relations: Iterable[Relation]) -> list[_RowValue]:
+    """Return each condition under which an aggregate counts a row, with the rows that it tests.
+
+    The flags that these or the filters require are followed to their definitions.
+    """
+    values = [sample.condition for sample in aggregation.samples]
+    values += (item.value for item in aggregation.contributions)
+    stack = [(value, aggregation.input) for value in values if value]
+    definitions = _collect_definitions(aggregation.input)
+    for node in relations:
+        if isinstance(node, Group):
+            stack += (part for item in node.aggregates for part in definitions[item.output])
+        elif isinstance(node, Filter):
+            stack += ((flag, node.input) for flag in _list_flags(node.condition))
+    tests = []
+    while stack:
+        value, rows = stack.pop()
+        if (test := _find_condition(value)) in definitions:
+            stack += definitions.pop(test)
+        elif test.type == BOOLEAN:
+            tests.append((test, rows))
+            stack += ((flag, rows) for flag in _list_flags(test) if flag != test)
+    return tests
 
 
-def _find_condition(value: Expression | None) -> Expression | None:
-    """Return the condition without which value is FALSE, 0 or NULL."""
+def _collect_definitions(root: Relation) -> dict[Expression, list[_RowValue]]:
+    """Return, by computed column, the values without each of which it is FALSE, 0 or NULL."""
+    definitions: dict[Expression, list[_RowValue]] = {}
+    for node in walk_relation(root):
+        if isinstance(node, Project | Group):
+            items = node.definitions if isinstance(node, Project) else node.keys
+            definitions |= {item.output: [(item.expression, node.input)] for item in items}
+        if isinstance(node, Group | Join):
+            rows = node.input if isinstance(node, Group) else node
+            for item in node.aggregates:
+                parts = item.condition, item.argument
+                definitions[item.output] = [(part, rows) for part in parts if part]
+    return definitions
+
+
+def _list_flags(condition: Expression | None) -> Iterator[Expression]:
+    """Yield the values that must not be FALSE, 0 or NULL if condition is TRUE."""
+    for test in split_connective("and", condition):
+        match test:
+            case Operation("equal" | "greater_equal", (flag, Constant(1))):
+                yield flag
+            case Operation("greater" | "not_equal", (flag, Constant(0))):
+                yield flag
+            case Column():
+                yield test
+
+
+def _find_condition(value: Expression) -> Expression:
+    """Return the condition or the innermost value without which value is FALSE, 0 or NULL."""
     match value:
         case Operation("cast", (source,)) | Operation("not", (Operation("is_null", (source,)),)):
             return _find_condition(source)
+        case Operation("coalesce", (source, Constant(0))):
+            return _find_condition(source)
         case Operation("case", (condition, _, Constant(None | 0))):
             return condition
-    return value if value and value.type == BOOLEAN else None
+    return value
 
 
 def _list_impossible_filters(compilation: Compilation) -> Iterator[RefusalError]:
