@@ -482,3 +482,25 @@ def test_a_cox_fit_raises_a_limit_that_only_its_last_round_would_detect():
     sums = ReferenceSums(build_design(statistic), frame)
     failures = [run_fit(statistic, plan, sums, 15, 1, seed).failure or "" for seed in range(40)]
     assert failures == [""] * 40
+
+
+@pytest.mark.parametrize(
+    ("expression", "levels"),
+    [
+        ("(min(age) % 3 + 1) / 1 * 0.1", [0.1, 0.2, 0.3]),
+        ("(min(age) % 3 + 1) / 1 * 0.1 * 10", [1, 2, 3]),
+        ("(min(age) % 3 + 1) * 0.1", [0.1, 0.2, 0.3]),
+        ("min(age) % 3", [0.0, 1.0, 2.0]),
+    ],
+)
+def test_a_level_matches_a_double_as_a_group_key_does(snapshot, expression, levels):
+    """As doubles, 3 * 0.1 is not 0.3, and ten times that is not 3."""
+    sql = f"SELECT min(age) % 2 = 0 AS even, {expression} AS band FROM visits GROUP BY patient_id"
+    model = {"family": "logistic", "formula": "even ~ band"}
+    source = REQUEST | {"sql": sql, "model": model, "bounds": {}, "keys": {"band": levels}}
+    schema = load_default_schema()
+    statistic = complete_draft(load_request_draft(source), schema).statistic
+    plan = compile_statistic(statistic, schema)
+    estimate = run_fit(statistic, plan, bind_engine(plan, snapshot))
+    assert estimate.failure is None
+    assert estimate.counts["incomplete"].value == pytest.approx(0, abs=0.5)

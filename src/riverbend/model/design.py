@@ -119,6 +119,8 @@ class Design:
     is_outdated: bool = False
     # The epsilon of the last round, as a multiple of the first round's.
     last_epsilon_ratio: float = 1
+    # Whether a number matches a decimal level as a group key does. In 0.4 it must be equal.
+    rounds_levels: bool = True
 
     @cached_property
     def covariates(self) -> list[Covariate]:
@@ -275,7 +277,9 @@ def build_design(statistic: Statistic) -> Design:
     is_outdated |= model.family == "linear" and model.round_count == 1
     epsilons = split_epsilon(statistic, 10**9)
     design = Design(
-        model, formula, statistic.bounds, levels, is_outdated, epsilons[-1] / epsilons[0]
+        *(model, formula, statistic.bounds, levels, is_outdated),
+        last_epsilon_ratio=epsilons[-1] / epsilons[0],
+        rounds_levels=statistic.version != 4,
     )
     check_count(len(design.covariates), "the number of coefficients", MAX_COEFFICIENT_COUNT)
     _check_response(design)

@@ -36,6 +36,7 @@ from riverbend.model.formula import FIT_PREFIX, parse_formula
 from riverbend.model.scalars import MAX_INTEGER_DIGITS, Scalar, ScalarType, format_scalar
 from riverbend.model.statistic import Bounds, KeyDomain, Statistic
 from riverbend.query.analysis.domains import Domain
+from riverbend.query.binder.declarations import count_key_places
 from riverbend.query.binder.scopes import BoundQuery, Compilation
 from riverbend.query.plan import Aggregation
 from riverbend.query.refusals import RefusalError
@@ -164,7 +165,10 @@ def _declare_levels(name: str, facts: _ColumnFacts, declared: KeyDomain | None) 
     if declared and declared.type:
         if (declared.type == "text") != (facts.type.kind == "text") or declared.type == "date":
             raise InvalidRequestError(f"keys.{name} must list values of the type {facts.type.kind}")
-        return declared
+        is_inexact = facts.type.kind == "double" and not facts.domain.is_integral
+        return (
+            replace(declared, type="decimal") if is_inexact and declared.type == "int" else declared
+        )
     values = facts.domain.list_values(facts.type)
     if values is None or facts.type.kind not in _LEVEL_TYPES:
         raise InvalidRequestError(
@@ -263,17 +267,25 @@ def _scale_column(design: Design, name: str) -> str:
     return f"({_clamp_column(design, name)} - ({low:f})) / {high - low:f}"
 
 
+def _format_factor(design: Design, name: str) -> str:
+    """Return a categorical column without its rounding error, as for a group key."""
+    numbers = [level for level in design.levels[name] if isinstance(level, Decimal)]
+    is_rounded = design.rounds_levels and numbers
+    return f'round("{name}", {count_key_places(numbers)})' if is_rounded else f'"{name}"'
+
+
 def _format_covariate(design: Design, covariate: Covariate) -> str:
     if covariate.level is None:
         return f"{_scale_column(design, covariate.column)} * 2 - 1"
-    return f'if("{covariate.column}" = {_format_level(covariate.level)}, 1, -1)::DOUBLE'
+    factor = _format_factor(design, covariate.column)
+    return f"if({factor} = {_format_level(covariate.level)}, 1, -1)::DOUBLE"
 
 
 def _select_columns(design: Design) -> dict[str, str]:
     formula = design.formula
     tests = [f'"{name}" IS NOT NULL' for name in design.bounds]
     for name, levels in design.levels.items():
-        tests.append(f'"{name}" IN ({", ".join(map(_format_level, levels))})')
+        tests.append(f"{_format_factor(design, name)} IN ({', '.join(map(_format_level, levels))})")
     columns = {"outcome": _clamp_column(design, formula.outcome)}
     columns["excess"] = f'"{formula.outcome}"::DOUBLE - {columns["outcome"]}'
     if design.model.family == "linear":

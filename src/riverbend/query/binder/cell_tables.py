@@ -41,7 +41,7 @@ from riverbend.query import builders as build
 from riverbend.query.analysis.domains import Domain, make_listed_domain
 from riverbend.query.binder.aggregate_calls import AggregateCall
 from riverbend.query.binder.aggregates import mark_first_rows
-from riverbend.query.binder.declarations import DOUBLE_KEY_DIGITS, DeclaredKey
+from riverbend.query.binder.declarations import DeclaredKey, count_key_places
 from riverbend.query.binder.scopes import Compilation, QueryBlock
 from riverbend.query.plan import Aggregation, Contribution, CutoffTest, Sample
 from riverbend.query.refusals import RefusalError, format_node, locate_refusals
@@ -553,9 +553,8 @@ def _is_truncated(domain: Domain, values: Sequence[Value], value_type: ValueType
 
 def _round_key(key: Expression, values: Sequence[Value]) -> Expression:
     """Return a double `key` without its rounding error: 17 * 0.2 is not the declared value 3.4."""
-    numbers = [Decimal(repr(value)) for value in values]
-    places = DOUBLE_KEY_DIGITS - 1 - max(map(abs, numbers)).adjusted()
-    return build.make_rounded_double(key, max(places, *map(count_decimal_places, numbers)))
+    places = count_key_places([Decimal(repr(value)) for value in values])
+    return build.make_rounded_double(key, places)
 
 
 def _compute_rounding_limit(scale: int) -> Decimal:

@@ -2,6 +2,7 @@
 
 import unicodedata
 from collections.abc import Collection, Mapping, Sequence
+from decimal import Decimal
 from typing import Generic, NamedTuple, TypeVar
 
 from sqlglot import exp
@@ -19,7 +20,7 @@ from riverbend.model.expressions import (
 )
 from riverbend.model.relations import Relation
 from riverbend.model.release import CLIPPING_UNIT, MAX_COMPONENTS, MAX_MODEL_COMPONENTS
-from riverbend.model.scalars import parse_scalar
+from riverbend.model.scalars import count_decimal_places, parse_scalar
 from riverbend.model.statistic import KeyDomain, ParameterDomain, Statistic, expand_key_domain
 from riverbend.query.analysis.domains import Domain, make_listed_domain
 from riverbend.query.builders import MAX_INTEGER
@@ -250,3 +251,9 @@ def _convert_domain(domain: ParameterDomain, value_type: ValueType, name: str) -
     if value_type != TEXT and max(-listed.low, listed.high) > MAX_INTEGER:
         raise InvalidRequestError(f"parameters.{name} has more than 18 digits; reduce its scale")
     return listed if domain.values else Domain(listed.low, listed.high, is_nullable=False)
+
+
+def count_key_places(values: Sequence[Decimal]) -> int:
+    """Return the decimal places to which a double is rounded to compare it with declared values."""
+    places = DOUBLE_KEY_DIGITS - 1 - max(map(abs, values)).adjusted()
+    return max(places, *map(count_decimal_places, values))
