@@ -92,3 +92,14 @@ def test_null_tests_hold_their_level(name, regime):
     shares = np.mean([[row["p_value"] < 0.05 for row in rows] for rows in tests], 0)
     print(name, regime, shares)
     assert ((shares >= 0.025) & (shares <= 0.06)).all(), shares
+
+
+def test_a_sum_of_cells_with_small_noise_is_covered():
+    """Each of the 60 cells of a group has a margin of 0."""
+    release, random = results.compile_release("life_table"), np.random.default_rng(0)
+    values, outcomes = np.full(release.value_count, 50), []
+    for _ in range(100):
+        result = results.release_values(release, values, 8, 1, random)
+        rows = inference.build_table_one(result, "patients", group="treated").rows
+        outcomes += (row["low"] <= 3000 <= row["high"] for row in rows)
+    assert np.mean(outcomes) >= 0.92

@@ -12,6 +12,7 @@ import numpy as np
 import pyarrow
 import pytest
 
+from riverbend import inference
 from riverbend.client.catalog_cells import CatalogCells, CatalogResult
 from riverbend.client.models import Run
 from riverbend.model.catalog_columns import map_catalog_columns
@@ -223,6 +224,23 @@ def test_a_detected_cutoff_opens_the_interval_of_a_sum():
 def test_invalid_sql_is_refused(sql, message):
     with pytest.raises(InvalidRequestError, match=message):
         RandomCatalog(VISITS).query(sql)
+
+
+def test_an_estimator_adds_up_the_cells_of_a_computed_key_itself():
+    catalog = RandomCatalog(OVERLAPPING, max_rows=1)
+    summed = catalog.query("SELECT band >= 60 AS is_old, sum(n) AS n FROM cells GROUP BY 1")
+    with pytest.raises(InvalidRequestError, match="Select that key beside the cells"):
+        inference.build_table_one(summed, "n", group="is_old")
+    cells = catalog.query("SELECT band >= 60 AS is_old, n FROM cells")
+    rows = inference.build_table_one(cells, "n", group="is_old").rows
+    assert {r["is_old"]: r["estimate"] for r in rows} == {r["is_old"]: r["n"] for r in summed.rows}
+
+
+def test_a_catalog_has_a_variance_in_place_of_a_deviation():
+    sql = VISITS.replace("sum(length_of_stay)", "{}(length_of_stay)")
+    assert "days" in map_catalog_columns(compile_catalog(sql.format("variance"))[0].release)
+    with pytest.raises(InvalidRequestError, match="For STDDEV, select VARIANCE"):
+        map_catalog_columns(compile_catalog(sql.format("stddev"))[0].release)
 
 
 @pytest.mark.parametrize("suffix", ["HAVING n > 5", "LIMIT 3"])

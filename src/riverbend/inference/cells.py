@@ -13,6 +13,7 @@ from riverbend.inference.lineage import (
     has_noised_condition,
     trace_measures,
 )
+from riverbend.model.relations import Group, walk_relation
 from riverbend.model.release import ReleaseSpec
 from riverbend.model.statistic import ParameterValue
 from riverbend.system.errors import InvalidRequestError
@@ -35,6 +36,10 @@ _REQUIREMENTS = {
     "mean": "be a plain AVG over one row per patient",
     "key": "be a group key",
 }
+_REGROUPING_ADVICE = (
+    ". It cannot be a sum of released cells by a computed key. Select that key beside the cells "
+    "without GROUP BY, since the estimator adds them up"
+)
 
 
 class NoisedTable(Protocol):
@@ -54,7 +59,10 @@ class NoisedTable(Protocol):
 
 
 class Noised(NamedTuple):
-    """A released value, and the variance of the normal noise that has the same 95% interval."""
+    """A released value, and the variance of its noise.
+
+    It is at least that of the normal noise with the same 95% interval, whose tails are lighter.
+    """
 
     value: float
     variance: float
@@ -71,7 +79,14 @@ class Cell(NamedTuple):
         """Return a noised column. NULL is NaN."""
         low, high = self.intervals.get(column) or (-math.inf, math.inf)
         value = math.nan if self.row[column] is None else float(self.row[column])
-        return Noised(value, ((high - low) / 2 / Z_95) ** 2)
+        deviation = (high - low) / 2 / Z_95
+        if (origin := self.origins.get(column)) and origin.measure.function in ("count", "sum"):
+            # A margin is a whole number, which is 0 for small noise. Many such cells have noise.
+            index = origin.measure.component_indexes[0]
+            unit = 10.0 ** -origin.table.components[index].scale
+            noise = origin.totals.noises[origin.table_index][index]
+            deviation = max(deviation, noise.deviation * unit)
+        return Noised(value, deviation**2)
 
 
 def add_values(values: Iterable[Noised]) -> Noised:
@@ -88,7 +103,7 @@ def check_subset(cells: Sequence[Cell], events: str, total: str) -> None:
     """Refuse a count of `events` that exceeds `total` by more than noise can explain."""
     part, whole = sum_column(cells, events), sum_column(cells, total)
     margin = MIN_DETECTION_DEVIATIONS * math.sqrt(part.variance + whole.variance)
-    # The margin of very small noise is 0, although the noise need not be.
+    # Very small noise can be a whole patient, which is many of its deviations.
     if part.value - whole.value > margin + 2:
         raise InvalidRequestError(
             f"events ({quote_value(events)}) must count a subset of total ({quote_value(total)}), "
@@ -114,7 +129,11 @@ def check_columns(result: NoisedTable, kind: ColumnKind, *names: str) -> None:
                 f"the result has no column {quote_value(name)}; it has {', '.join(result.columns)}"
             )
         if not has_column_kind(result.release, name, kind):
-            raise InvalidRequestError(f"the column {quote_value(name)} must {_REQUIREMENTS[kind]}")
+            has_groups = any(isinstance(n, Group) for n in walk_relation(result.release.output))
+            advice = _REGROUPING_ADVICE if has_groups and kind in ("patients", "total") else ""
+            raise InvalidRequestError(
+                f"the column {quote_value(name)} must {_REQUIREMENTS[kind]}{advice}"
+            )
 
 
 def has_column_kind(release: ReleaseSpec, name: str, kind: ColumnKind) -> bool:

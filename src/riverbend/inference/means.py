@@ -43,7 +43,10 @@ def _read_components(origin: Origin) -> list[Noised]:
         cell_index = cell_index * len(key.values) + key.values.index(value)
     spans, noises = totals.spans[origin.table_index], totals.noises[origin.table_index]
     return [
-        Noised(totals.values[spans[i].start + cell_index], (noises[i].compute_margin() / Z_95) ** 2)
+        Noised(
+            totals.values[spans[i].start + cell_index],
+            max(noises[i].compute_margin() / Z_95, noises[i].deviation) ** 2,
+        )
         for i in origin.measure.component_indexes
     ]
 

@@ -23,6 +23,7 @@ def map_catalog_columns(release: ReleaseSpec) -> dict[str, str]:
     ):
         raise InvalidRequestError(
             "a catalog must select only the keys and the plain aggregates of one aggregation; "
-            "leave ratios, HAVING, windows, joins of cells and LIMIT to the queries of its cells"
+            "leave ratios, HAVING, windows, joins of cells and LIMIT to the queries of its cells. "
+            "For STDDEV, select VARIANCE, and take its sqrt in the query"
         )
     return {column.name: sources[column.source] for column in release.columns}
