@@ -20,6 +20,10 @@ It was rejected. It makes an exact column wrong for every reader, and leaves the
 **A refusal of such a pair, unless the request chooses its samples,** as a model's review proposed. That test holds for 4 of the 76 shipped statistics without a model, two of them examples. It was rejected,
 since it refuses documented SQL, and both choices are the columns of the table above. It would also miss two requests with one count each.
 
+**No estimate for a column whose cut-off is detected.** That is post-processing, so it keeps the privacy promise, and a reader could not divide the columns. On 300,000 synthetic visits at one hospital, with seed 0 and epsilon 1,
+9 of the 81 examples and evaluation statistics without a model have such a column. They would be charged and lose it, although a count is then a valid lower limit. It was rejected.
+By the second argument below, it would also miss the data in which few patients are cut off.
+
 ## Why no fix exists
 
 1. **Within the row bound.** Take any rule that computes its totals from at most 3 rows of a patient for each aggregate, and counts the patients who have more. Give 500 patients 3 stays each, and 500 others
