@@ -13,8 +13,40 @@ An independent model tester of life tables showed these on real processes, after
 
 **Wrong guess.** The first bisection evaluated `coalesce(death <= end, false)`, which is never certainly TRUE, and so changed nothing. It now evaluates the comparison.
 
-**Open.** If the event is a flag such as `bool_or(discharge_status = 'died')`, no count reads its date, and `EXISTS` of a death within 900 days passes. So does a limit on the admission of a first discharge.
-Treating a flag's rows as ends was not tried. `last <> start` is refused if the time does not read `last`, since no rule knows that a maximum is at least the start. `died OR days >= 30` stays refused
-if a start can be within 30 days of the study's end, which is right: only those who die are then kept.
+## Flags, other tables, admissions and joined rows
 
-**Tests.** The first entries of `OTHER_LIMITS` and `OTHER_CRITERIA` in `tests/inference/life_tables.py`. The expected failures are in `tests/inference/test_unproved_limits.py`.
+An independent model tester of estimates showed the first two forms on real processes, and the others were reproduced there from the expected failures. The true survival is 0.783, and each is now refused.
+
+| Form | Result | Cause | Fix |
+|---|---|---|---|
+| A limit on a stored `death_date` that `count(death_date)` reads, or on a death in another table | 0.753 and 0.223 | Only a filtered minimum in the end's table was an event. | A counted date of any table is an end. |
+| `JOIN visits v ON v.admit_date = last WHERE year(v.admit_date) <= 2020` | 0.536 | An equality of two stored columns had no trend, so the joined date did not move. | `equated_dates.py`: each test is repeated with the end in place of the joined date. A join by `arg_max(visit_id, admit_date)` counts too. |
+| `EXISTS` of a death within 900 days, if the event is a flag | 0.753 and 0.126 | No count read the date. | `event_rows.py`: a flag stands for `min(date) FILTER (test)`. |
+| A limit on the admission, if the time ends at `min(admit_date + length_of_stay)` | 0.531 | The admission was taken for a criterion. | It is an end, from the eighth day after the start. |
+
+A subquery had to repeat every filter of the event's rows, such as `admit_date >= start`. It may now omit those that the start or the last row also passes, and may name some of the values of an `IN`.
+`last <> start` is accepted, since a maximum is at least any of its values.
+
+**What is allowed.** The seven days keep a valid cohort that no rule can tell from a limit otherwise: an emergency visit, an admission within a day or two, and the time to its discharge. That curve describes the patients who were
+admitted so soon. With a longer window, the time must begin at the admission. A flag that the total requires too, as `treated` in `count_if(treated)` and `count_if(treated AND died)`, is no event.
+
+**Figures.** A generated set had 2,734 tables, most of them from 40 ways to compute the time and the event.
+
+| Tables | Before | After |
+|---|--:|--:|
+| Limited through a counted death, and accepted | 108 | 0 |
+| With an admission up to 8 or 365 days after the start, and accepted | 106 | 0 |
+| Other cohorts that are refused, of 2,273 | 10 | 15 |
+
+**Cost.** Of the 7 cohorts that are newly refused, 2 select by the event: `WHERE died` for a death within a horizon, and an inpatient visit within a week of the start if the next one is the event. The other 5 are valid. They test
+`IS DISTINCT FROM start` on a subquery's date of death whose filters differ from the event's. `death IS NULL OR death > start` works. A window on a flag is also refused if any other count of the table reads that flag beside `count(*)`.
+The tests had a first discharge after an admission within a year among the valid tables. It has the bias of the last row above, and is now among the limits.
+
+**Wrong guesses.** The first version refused `died OR days >= 365` for a flag with a horizon, since the bisection could not evaluate an aggregate. It now evaluates the flag's tests. It also refused every `death <> start`
+on a subquery's date, because the correlation left the condition `0 = 0`, which made its rows differ from the event's.
+
+**Open.** The proof relates two sets of rows only through their tests. So it misses a limit on rows that include the event's by another test, such as `IN ('died', 'transfer')` for the event `= 'died'`. Counting any overlap would
+refuse an index visit of `IN ('inpatient', 'emergency')` before a readmission, and was not built. It also misses a last row that `lead(...) IS NULL` selects, and `last` equated with a second, filtered maximum.
+`last <= death` is refused if the time does not read `death`. `died OR days >= 30` stays refused if a start can be within 30 days of the study's end, which is right: only those who die are then kept.
+
+**Tests.** The first entries of `OTHER_LIMITS` and `OTHER_CRITERIA` in `tests/inference/life_tables.py`, and `tests/inference/test_unproved_limits.py`, which also has the expected failures.

@@ -305,7 +305,6 @@ OTHER_CRITERIA = [
         for end in (
             f"greatest(max(admit_date), min(admit_date) FILTER ({_WINDOW}))",
             f"coalesce(max(admit_date), min(admit_date) FILTER ({_WINDOW}))",
-            f"min(admit_date + length_of_stay) FILTER ({_WINDOW})",
         )
     ),
     (_NEXT_VISIT, "WHERE days > 30"),

@@ -3,7 +3,12 @@
 import pytest
 
 from riverbend import InvalidRequestError, inference
-from tests.inference.life_tables import FOLLOW_UPS, LAST_VISIT, VISITS
+from riverbend.inference.limited_keys import list_limited_keys
+from riverbend.model.request_file import load_request_draft
+from riverbend.model.schema import load_schema
+from riverbend.query.compiler import compile_statistic
+from tests.data.samples import SCHEMA
+from tests.inference.life_tables import FOLLOW_UPS, LAST_VISIT, VISITS, build_request_source
 from tests.inference.test_limited_keys import create_result
 
 STORED_TIME = """p AS (SELECT patient_id AS id, admit_date AS start, length_of_stay AS days,
@@ -44,30 +49,163 @@ def test_another_criterion_on_a_stay_is_accepted(ctes, clause):
     assert len(inference.estimate_survival(create_result(ctes, clause), "t", "d", "n").rows) == 6
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it reads no end's date")
+DEATH = "discharge_status = 'died'"
+EARLY_DEATH = f"EXISTS (FROM {VISITS} AND {DEATH} AND admit_date <= start + 900)"
+FLAGGED_DEATHS = [
+    *(FOLLOW_UPS[name] for name in ("last visit", "window of differences", "last row")),
+    FOLLOW_UPS["last visit"].replace("FROM visits", "FROM visits WHERE age >= 18"),
+    *(
+        FOLLOW_UPS["entry"].replace(f"bool_or({DEATH})", flag)
+        for flag in (
+            f"count_if({DEATH}) > 0",
+            f"max(CASE WHEN {DEATH} THEN 1 ELSE 0 END) = 1",
+            "NOT bool_and(discharge_status <> 'died')",
+            "bool_or(discharge_status IN ('died', 'transfer'))",
+            f"min(admit_date + length_of_stay) FILTER ({DEATH}) IS NOT NULL",
+        )
+    ),
+]
+ADMISSION = FIRST_DISCHARGE.replace("AS stop", "AS stop, min(admit_date) AS day")
+LAST_ROW = """q AS (SELECT patient_id AS id, min(admit_date) AS start, max(admit_date) AS last,
+    arg_max(visit_id, admit_date) AS last_id FROM visits GROUP BY 1),
+    p AS (SELECT *, last - start AS days, last > DATE '2020-01-01' AS died FROM q)"""
+LAST_ROW_JOINS = [
+    "JOIN visits v ON v.patient_id = id AND v.admit_date = last WHERE {}",
+    "LEFT JOIN visits v ON v.patient_id = id AND last = v.admit_date WHERE {}",
+    "JOIN visits v ON v.patient_id = id AND v.visit_id = last_id WHERE {}",
+    f"WHERE EXISTS (FROM {VISITS} AND v.admit_date = last AND {{}})",
+]
+_OMOP_TIME = """q AS (SELECT person_id, min(visit_start_date) AS start,
+    max(visit_start_date) - start AS days FROM visit_occurrence GROUP BY 1)"""
+# By schema, the CTEs of a time that does not read `death`, and a condition on that date.
+STORED_DEATHS = [
+    *(
+        ("omop", f"{_OMOP_TIME}, p AS (SELECT {columns})", "WHERE NOT died OR " + test)
+        for columns, test in (
+            (
+                "*, death_date IS NOT NULL AS died FROM q LEFT JOIN death USING (person_id)",
+                "death_date {} start + 900",
+            ),
+            (
+                "*, person_id IN (SELECT person_id FROM death) AS died FROM q",
+                "EXISTS (FROM death WHERE person_id = p.person_id AND death_date {} start + 900)",
+            ),
+        )
+    ),
+    (
+        "synthea",
+        """q AS (SELECT patient, min(start) AS first, max(start) - first AS days FROM encounters
+            GROUP BY 1),
+        p AS (SELECT *, deathdate IS NOT NULL AS died FROM q JOIN patients USING (patient))""",
+        "WHERE NOT died OR deathdate {} first + 900",
+    ),
+]
+
+
+def estimate_table(ctes, clause, schema_name="visits"):
+    result = create_result(ctes, clause, load_schema(schema_name))
+    return inference.estimate_survival(result, "t", "d", "n").rows
+
+
+@pytest.mark.parametrize("ctes", FLAGGED_DEATHS)
+def test_a_flag_limits_the_date_of_its_event(ctes):
+    assert estimate_table(ctes, f"WHERE NOT {EARLY_DEATH}")
+    with pytest.raises(InvalidRequestError, match=r"`admit_date <= start \+ 900` in sql drops"):
+        estimate_table(ctes, f"WHERE {EARLY_DEATH}")
+
+
+@pytest.mark.parametrize(("schema_name", "ctes", "clause"), STORED_DEATHS)
+def test_a_counted_date_of_another_table_is_an_end(schema_name, ctes, clause):
+    assert estimate_table(ctes, clause.format(">"), schema_name)
+    with pytest.raises(InvalidRequestError, match="later time"):
+        estimate_table(ctes, clause.format("<="), schema_name)
+
+
+@pytest.mark.parametrize("flag", ["bool_or({})", "count_if({}) > 0"])
+def test_an_event_within_a_horizon_may_replace_follow_up(flag):
+    event = flag.format(f"{DEATH} AND admit_date <= start + 365")
+    ctes = FOLLOW_UPS["entry"].replace(f"bool_or({DEATH})", event)
+    assert estimate_table(ctes, "WHERE died OR days >= 365")
+    with pytest.raises(InvalidRequestError, match="later time"):
+        estimate_table(ctes, "WHERE died OR days >= 900")
+
+
+@pytest.mark.parametrize("test", ["<> start", "NOT BETWEEN start AND start + 30"])
+def test_an_event_at_the_start_may_be_excluded(test):
+    death = f"(SELECT min(admit_date) FROM {VISITS} AND {DEATH})"
+    assert estimate_table(FOLLOW_UPS["entry"], f"WHERE coalesce({death} {test}, true)")
+
+
+def test_a_flag_of_the_total_is_no_event():
+    test = "diagnosis_code LIKE 'E11%' AND admit_date <= start + 30"
+    ctes = FOLLOW_UPS["entry"].replace("AS died", f"AS died, bool_or({test}) AS treated")
+    source = build_request_source(ctes, "WHERE treated OR start < DATE '2019-01-01'")
+    sql = source["sql"].replace("count_if(died)", "count_if(treated AND died)")
+    draft = load_request_draft(source | {"sql": sql.replace("count(*)", "count_if(treated)")})
+    release = compile_statistic(draft.statistic, SCHEMA).release
+    assert list_limited_keys(draft.statistic, release, [SCHEMA]) == ()
+
+
 @pytest.mark.parametrize(
     ("ctes", "clause"),
     [
+        (ADMISSION, "WHERE day <= start + 8"),
+        (ADMISSION, "WHERE year(day) <= 2020"),
+        (ADMISSION.replace("> start", "BETWEEN start + 1 AND start + 365"), ""),
+    ],
+)
+def test_a_limit_on_the_admission_of_a_later_discharge_is_refused(ctes, clause):
+    with pytest.raises(InvalidRequestError, match="later time"):
+        estimate_table(ctes, clause)
+
+
+@pytest.mark.parametrize(
+    ("ctes", "clause"),
+    [
+        (ADMISSION, "WHERE day <= start + 7"),
+        (ADMISSION, "WHERE day > start + 30"),
+        (ADMISSION.replace("stop - start", "stop - day"), "WHERE day <= start + 365"),
         (
-            FOLLOW_UPS["last visit"],
-            f"""WHERE EXISTS (FROM {VISITS} AND discharge_status = 'died'
-                AND admit_date <= start + 900)""",
-        ),
-        (
-            FIRST_DISCHARGE.replace("AS stop", "AS stop, min(admit_date) AS day"),
-            "WHERE day < start + 9",
+            ADMISSION.replace("> start", "BETWEEN start + 1 AND start + 365").replace(
+                "stop - start", "stop - day"
+            ),
+            "",
         ),
     ],
-    ids=["event without a date", "admission of a first discharge"],
 )
-def test_a_limit_on_another_date_of_the_event_is_refused(ctes, clause):
-    result = create_result(ctes, clause)
+def test_an_admission_at_the_start_may_have_a_window(ctes, clause):
+    assert estimate_table(ctes, clause)
+
+
+@pytest.mark.parametrize("clause", LAST_ROW_JOINS)
+def test_a_joined_last_row_has_the_date_of_the_end(clause):
+    assert estimate_table(LAST_ROW, clause.format("v.admit_date > start + 30 AND v.sex = 'F'"))
     with pytest.raises(InvalidRequestError, match="later time"):
-        inference.estimate_survival(result, "t", "d", "n")
+        estimate_table(LAST_ROW, clause.format("year(v.admit_date) <= 2020"))
+
+
+@pytest.mark.parametrize("test", ["last <> start", "start <> last"])
+def test_a_last_visit_may_differ_from_the_start(test):
+    ctes = LAST_VISIT.replace("last - start", "coalesce(death, DATE '2030-12-31') - start")
+    assert estimate_table(ctes, f"WHERE {test}")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no rule relates the rows")
+@pytest.mark.parametrize(
+    "clause",
+    [
+        "WHERE " + EARLY_DEATH.replace(DEATH, "discharge_status IN ('died', 'transfer')"),
+        """JOIN (SELECT patient_id AS id, admit_date FROM visits QUALIFY lead(admit_date)
+            OVER (PARTITION BY patient_id ORDER BY admit_date) IS NULL) USING (id)
+            WHERE year(admit_date) <= 2020""",
+    ],
+    ids=["another test of the event", "last row without a successor"],
+)
+def test_a_limit_on_an_end_that_is_selected_otherwise_is_refused(clause):
+    with pytest.raises(InvalidRequestError, match="later time"):
+        estimate_table(FOLLOW_UPS["last visit"], clause)
 
 
 @pytest.mark.xfail(strict=True, raises=InvalidRequestError, reason="no rule proves it")
-def test_a_last_visit_may_differ_from_the_start():
-    ctes = LAST_VISIT.replace("last - start", "coalesce(death, DATE '2030-12-31') - start")
-    result = create_result(ctes, "WHERE last <> start")
-    assert inference.estimate_survival(result, "t", "d", "n").rows
+def test_a_last_visit_may_precede_the_death():
+    assert estimate_table(LAST_VISIT, "WHERE death IS NULL OR last <= death")

@@ -11,6 +11,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from riverbend.inference.end_dates import DatedPatient, Entry, FollowUp
+from riverbend.inference.equated_dates import list_equated_dates
 from riverbend.inference.linear_ranges import LinearRange, decide_condition, get_range, is_null
 from riverbend.inference.patient_terms import RowAggregate, Witness, get_scope, get_table
 from riverbend.model.expressions import (
@@ -66,11 +67,12 @@ class EndRows(NamedTuple):
 
 
 def find_limiting_test(
-    follow_up: FollowUp, rows: EndRows, conditions: Iterable[Expression]
+    follow_up: FollowUp, rows: EndRows, conditions: Sequence[Expression]
 ) -> str | None:
     """Return the SQL of a test by which a later end can fail conditions, or "" if it has none."""
     trends = _Trends(follow_up, rows, follow_up.ends)
-    changes = _convert_trend(_merge_trends(map(trends.derive_trend, conditions)), _IS_TRUE)
+    tests = trends.add_equated_tests(conditions, follow_up.terms.list_match_conditions())
+    changes = _convert_trend(_merge_trends(map(trends.derive_trend, tests)), _IS_TRUE)
     return max((cause for direction, cause in changes if direction == "-"), default=None)
 
 
@@ -119,6 +121,28 @@ class _Trends:
             self._trends[node] = frozenset((d, cause or label) for d, cause in trend)
         return self._trends[node]
 
+    def add_equated_tests(
+        self, tests: Sequence[Expression], joins: Sequence[Expression] = ()
+    ) -> list[Expression]:
+        """Return tests, and each with a rising date in place of one that they or joins equate."""
+        dates = {
+            own: other
+            for own, other in list_equated_dates((*tests, *joins))
+            if not self.derive_trend(own) and own not in self._follow_up.starts
+            if get_column_names(own)
+            if not any(isinstance(node, RowAggregate) for node in list_distinct_nodes(own))
+            if _can_change(self.derive_trend(other), "+")
+        }
+
+        def replace_date(node: Expression) -> Expression | None:
+            # Within an aggregate, a column of the same name can be that of another row.
+            is_kept = isinstance(node, RowAggregate) or (
+                isinstance(node, Operation) and self._compares_rows(node)
+            )
+            return node if is_kept else dates.get(node)
+
+        return [*tests, *(self._terms.map_nodes(test, replace_date) for test in tests if dates)]
+
     def _list_patients(self, offset: int | None) -> list[DatedPatient]:
         if offset not in self._patients:
             self._patients[offset] = [
@@ -143,6 +167,10 @@ class _Trends:
                 return not self._outcomes[operand]
             case Operation("equal" | "not_equal" | "in"):
                 return self._outcomes.get(test)
+            case Operation("greater_equal", (high, low)) | Operation("less_equal", (low, high)) if (
+                _is_maximum_of(high, low)
+            ):
+                return True
         if (is_rising := _can_change(trend, "+")) == _can_change(trend, "-"):
             return None
         if self._is_always(test, is_rising, offset=1) or (is_rising and self._is_sign_test(test)):
@@ -235,7 +263,25 @@ class _Trends:
             case Operation("and", operands) | Operation("coalesce", (*operands, Constant(False))):
                 if len(operands) == 1 or build.is_operation(test, "and"):
                     return [part for item in operands for part in self._list_falling_tests(item)]
-        return [test] if _can_change(self.derive_trend(test), "-n") else []
+        if not _can_change(self.derive_trend(test), "-n"):
+            return []
+        return self._list_window_tests(test) or [test]
+
+    def _list_window_tests(self, flag: Expression) -> list[Expression]:
+        """Return the falling tests of the end's row whose presence flag tests, as bool_or does."""
+        match flag:
+            case Operation(_, (operand, Constant())):
+                return self._list_window_tests(operand)
+            case RowAggregate():
+                return [
+                    test
+                    for row in self._rows.ends
+                    for tests in [{self._open_test(flag, t, row) for t in _list_row_tests(flag)}]
+                    if not row.is_descending and row.conditions <= tests
+                    for test in tests
+                    if test.type == BOOLEAN and _can_change(self.derive_trend(test), "-")
+                ]
+        return []
 
     def _compares_rows(self, node: Operation | Call) -> bool:
         """Return whether node joins two rows by a value, or compares two ends with each other."""
@@ -312,7 +358,7 @@ class _Trends:
 
     def _compute_aggregate_trend(self, node: RowAggregate) -> _Trend:
         tests = [item for item in node.conditions if not self._holds_at_start(node, item)]
-        trend = self._combine_rows(node, tests, has_earlier_rows=False)
+        trend = self._combine_rows(node, self.add_equated_tests(tests), has_earlier_rows=False)
         if self._moved != self._follow_up.ends or not self._rows.has_later_rows:
             return trend
         for dates in self._list_row_dates(node):
@@ -322,7 +368,9 @@ class _Trends:
                 trends = self._get_row_trends(frozenset({date}))
                 is_end = self._open_test(node, date, row) in self._follow_up.ends
                 if is_end and trends._selects_end_rows(node, row):
-                    trend |= trends._combine_rows(node, tests, has_earlier_rows=False)
+                    # A window on the rows of the last date censors the event too.
+                    own = [test for test in tests if not self._holds_at_last(node, test, row)]
+                    trend |= trends._combine_rows(node, own, has_earlier_rows=False)
         return trend
 
     def _get_row_trends(self, columns: frozenset[Column]) -> "_Trends":
@@ -351,17 +399,28 @@ class _Trends:
         """Return whether test is among those that define the row of a start."""
         return any(self._open_test(node, test, row) in row.conditions for row in self._rows.starts)
 
+    def _holds_at_last(self, node: RowAggregate, test: Expression, row: Witness) -> bool:
+        """Return whether row is a first one, and test is among those that define a last row."""
+        rows = (item for item in self._rows.ends if item.is_descending and not row.is_descending)
+        return any(self._open_test(node, test, item) in item.conditions for item in rows)
+
     def _selects_end_rows(self, node: RowAggregate, row: Witness) -> bool:
         """Return whether each row of node is of the kind of the end's, and the start's is not."""
-        # bool_or(test) and sum(CASE WHEN test ...) select rows as well.
-        value = node.arguments[0]
-        flags = [value, *(value.arguments[:1] if isinstance(value, Operation) else ())]
-        tests = [*node.conditions, *(t for f in flags for t in build.split_connective("and", f))]
+        tests = _list_row_tests(node)
         prefixes = {row.scope: f"{node.scope} "}
         filters = {self._terms.rename_scopes(test, prefixes) for test in row.conditions}
         kind = [test for test in filters if not _can_change(self.derive_trend(test), "-")]
         kind = [test for test in kind if self._outcomes.get(test) is not False]
-        if not set(kind) <= set(tests):
+        # A subquery need not repeat the filters that all of the time's rows pass.
+        common = {
+            test
+            for test in set(kind).difference(tests)
+            if self._outcomes.get(test)
+            or self._holds_at_start(node, test)
+            or self._holds_at_last(node, test, row)
+        }
+        kind = [test for test in kind if test not in common]
+        if not all(any(_implies_test(own, test) for own in tests) for test in kind):
             return False
         # A patient's last visit of any type does not replace one in a window around her start.
         is_any_row = all(self._reads_only_date(node, test) for test in kind)
@@ -449,6 +508,36 @@ def _distribute_over_case(node: Expression) -> Operation | None:
         arguments = (parts[index] if item is operands[0] else item for item in node.arguments)
         parts[index] = build.replace_arguments(node, arguments)
     return Operation("case", tuple(parts), node.type)
+
+
+def _list_row_tests(node: RowAggregate) -> list[Expression]:
+    """Return the conditions of node, and those in bool_or(test) and sum(CASE WHEN test ...)."""
+    value = node.arguments[0]
+    flags = [value, *(value.arguments[:1] if isinstance(value, Operation) else ())]
+    return [*node.conditions, *(t for f in flags for t in build.split_connective("and", f))]
+
+
+def _implies_test(test: Expression, other: Expression) -> bool:
+    """Return whether each alternative of test, in an OR or an IN, is one of other."""
+    return _list_alternatives(test) <= _list_alternatives(other)
+
+
+def _list_alternatives(test: Expression) -> set[Expression]:
+    match test:
+        case Operation("or", operands):
+            return {item for operand in operands for item in _list_alternatives(operand)}
+        case Operation("in", (value, *options)):
+            return {Operation("equal", (value, item), BOOLEAN) for item in options}
+    return {test}
+
+
+def _is_maximum_of(maximum: Expression, value: Expression) -> bool:
+    """Return whether value is one of those of which `maximum` is the greatest."""
+    if not (isinstance(maximum, RowAggregate) and isinstance(value, RowAggregate)):
+        return False
+    is_maximum = maximum.descending == (True,) and maximum.sort_keys == maximum.arguments[:1]
+    is_member = value.function == "first" and value.arguments[0] == maximum.arguments[0]
+    return is_maximum and is_member and set(maximum.conditions) <= set(value.conditions)
 
 
 def _is_null(node: Expression) -> bool:

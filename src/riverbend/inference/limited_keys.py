@@ -18,6 +18,7 @@ from sqlglot import exp
 
 from riverbend.inference.end_dates import LATEST_DATE, Entry, FollowUp
 from riverbend.inference.end_trends import EndRows, find_limiting_test, is_calendar_remainder
+from riverbend.inference.event_rows import list_event_dates, list_event_tests
 from riverbend.inference.linear_ranges import (
     Estimate,
     LinearRange,
@@ -32,12 +33,12 @@ from riverbend.inference.patient_terms import (
     Rows,
     Witness,
     get_scope,
-    get_table,
 )
 from riverbend.model.expressions import (
     BOOLEAN,
     COMPARISON_OPERATORS,
     DATE,
+    INTEGER,
     Call,
     Column,
     Constant,
@@ -72,6 +73,8 @@ _MAX_LABEL_LENGTH = 200
 _EARLIEST_DATE = -350_000
 # Each doubles the entries. Further parameters keep their whole range.
 _MAX_FIXED_PARAMETERS = 3
+# An admission up to this many days after the start belongs to it, as after an emergency visit.
+_MAX_ADMISSION_DELAY_DAYS = 7
 
 
 def list_time_keys(table: CellTable) -> list[str]:
@@ -99,7 +102,7 @@ def _find_keys(statistic: Statistic, schema: Schema) -> Iterator[tuple[str, str]
 
     def bind_node(block: QueryBlock, node: exp.Expr) -> Expression:
         expression = bind_expression(block, node)
-        if node.parent and get_function_name(node.parent) == "count":
+        if node.parent and get_function_name(node.parent) == "count" and expression.type == DATE:
             count_arguments.append(expression)
         if isinstance(node, exp.Predicate) and not node.find(exp.Query):
             labels.setdefault(expression, text := node.sql("duckdb")[:_MAX_LABEL_LENGTH])
@@ -115,12 +118,11 @@ def _find_keys(statistic: Statistic, schema: Schema) -> Iterator[tuple[str, str]
     for _, aggregation in compilation.aggregations.values():
         if names := list_time_keys(aggregation.table):
             rows = terms.translate_relation(aggregation.input)
-            parts = (
-                part for item in aggregation.contributions for part in (item.condition, item.value)
+            counts = [(item.condition, item.value) for item in aggregation.contributions]
+            counted = list_event_tests(
+                [terms.translate_value(part, rows) for part in parts if part]
+                for parts in (*counts, *([item] for item in count_arguments))
             )
-            counted = [
-                terms.translate_value(part, rows) for part in (*parts, *count_arguments) if part
-            ]
             for key, value in zip(aggregation.table.keys, aggregation.keys, strict=True):
                 # A limit of the inference or of DuckDB leaves no proof, and refuses no request.
                 with contextlib.suppress(InvalidRequestError):
@@ -149,15 +151,20 @@ class _Time:
         self._witnesses: dict[object, Witness] = {}
         # By a union's column in a witness, that value in a row of each branch.
         self.branches: dict[Expression, list[RowAggregate]] = {}
-        stack, visited = [(terms.translate_value(key, rows), _Effect())], set()
         self.leaves: list[tuple[Expression, _Effect]] = []
+        self._nodes: set[tuple[Expression, bool, bool]] = set()
+        self._starts: list[Expression] = []
+        self._ends: list[Expression] = []
+        self._add_leaves([(terms.translate_value(key, rows), _Effect())])
+
+    def _add_leaves(self, stack: list[tuple[Expression, _Effect]]) -> None:
+        """Add the values with which each expression of stack rises or falls."""
         while stack:
             node, effect = stack.pop()
-            if (item := (node, effect.is_rising, effect.is_decisive)) not in visited:
-                visited.add(item)
+            if (item := (node, effect.is_rising, effect.is_decisive)) not in self._nodes:
+                self._nodes.add(item)
                 stack += (operands := list(self._list_operands(node, effect)))
                 self.leaves += [(node, effect)] if not operands and get_column_names(node) else []
-        self._nodes = visited
         self._starts = list(dict.fromkeys(n for n, effect in self.leaves if not effect.is_rising))
         self._ends = list(dict.fromkeys(n for n, _ in self.leaves if n not in self._starts))
 
@@ -213,7 +220,7 @@ class _Time:
                 values = [item for item in operands if get_column_names(item)]
                 yield from ((item, effect) for item in values if len(values) == 1)
 
-    def _select_row(self, node: RowAggregate) -> tuple[Witness, Expression]:
+    def _open_witness(self, node: RowAggregate) -> Witness:
         identity = node.arguments[1:], node.descending
         if identity not in self._witnesses:
             opened = self.terms.open_aggregate(node, scope := f"witness{len(self._witnesses)}")
@@ -222,7 +229,10 @@ class _Time:
                 next(iter(opened.sort_keys), None),
                 any(node.descending[:1]),
             )
-        witness = self._witnesses[identity]
+        return self._witnesses[identity]
+
+    def _select_row(self, node: RowAggregate) -> tuple[Witness, Expression]:
+        witness = self._open_witness(node)
         value = self.terms.open_aggregate(node, witness.scope).arguments[0]
         self.selections[node] = witness, value
         return witness, value
@@ -244,37 +254,91 @@ class _Time:
             return test
         if self._is_limited(parameters):
             return ""
-        return self._find_unproven_test(parameters) if self._add_events(counted) else None
+        has_admissions = self._add_admissions()
+        has_events = bool(self._list_end_dates()) and self._add_events(counted)
+        delay_days = _MAX_ADMISSION_DELAY_DAYS if has_admissions else 0
+        is_extended = has_admissions or has_events
+        return self._find_unproven_test(parameters, delay_days) if is_extended else None
+
+    def _add_admissions(self) -> bool:
+        """Add the date of each end such as admitted + stay, unless it is that of the start's stay.
+
+        Return whether there is one.
+        """
+        start_rows = {w for _, e in self.leaves if not e.is_rising for w in e.witnesses}
+        stack = [
+            (item, effect)
+            for node, effect in self.leaves
+            if isinstance(node, Operation) and node.operator == "add" and effect.is_rising
+            if not any(
+                self._has_rows(row, other) and self._has_rows(other, row)
+                for row, other in itertools.product(effect.witnesses[-1:], start_rows)
+            )
+            for item in node.arguments
+            if item.type == DATE
+        ]
+        return self._add_ends(stack, [row for _, e in stack for row in e.witnesses[-1:]])
 
     def _add_events(self, counted: Sequence[Expression]) -> bool:
-        """Add each first date that the counts read as an end, and return whether there is one.
+        """Add the date of each counted event as an end, and return whether there is a new one.
 
         A death ends the time last - start, although the key does not read its date.
         """
-        tables = {get_table(n) for n in self._ends if isinstance(n, Column) and n.type == DATE}
-        events = [
-            node
-            for node in list_distinct_nodes(*counted)
-            if isinstance(node, RowAggregate) and node.function == "first" and node.type == DATE
-            if node.sort_keys == node.arguments[:1] and node.conditions
-            if isinstance(date := node.arguments[0], Column) and get_table(date) in tables
-            if (node.arguments[1:], node.descending) not in self._witnesses
-            if not any(node in list_distinct_nodes(item) for item in self.selections)
+        nodes = list_distinct_nodes(*self._rows.conditions, *self._ends)
+        columns = [node for node in nodes if isinstance(node, Column) and node.type == DATE]
+        starts = set(list_distinct_nodes(*(n for n, is_rising, _ in self._nodes if not is_rising)))
+        last_rows = [row for row in self._witnesses.values() if row.is_descending]
+        dates = [
+            date
+            for date in list_event_dates(self.terms, counted, starts, columns)
+            if not isinstance(date, RowAggregate)
+            or not any(self._has_rows(self._open_witness(date), row) for row in last_rows)
         ]
-        for witness, value in map(self._select_row, events):
-            self.leaves.append((value, _Effect(witnesses=(witness,))))
-            self._ends.append(value)
-        return bool(events)
+        rows = [self._open_witness(date) for date in dates if isinstance(date, RowAggregate)]
+        return self._add_ends([(date, _Effect()) for date in dates], rows)
 
-    def _find_unproven_test(self, parameters: Mapping[str, Domain]) -> str | None:
-        """Return a test that can fail for a later end, if the key is a time."""
-        starts = [item for item in self._starts if isinstance(item, Column)]
-        ends = frozenset(
+    def _add_ends(self, stack: list[tuple[Expression, _Effect]], rows: Sequence[Witness]) -> bool:
+        """Add stack, and the conditions' other spellings of the first date of each of rows.
+
+        Such a spelling may omit the filters of a last row. Return whether an end is new.
+        """
+        last_rows = [row for row in self._witnesses.values() if row.is_descending]
+        for node in list_distinct_nodes(*self._rows.conditions) if rows else ():
+            if isinstance(node, RowAggregate) and node.function == "first" and node.type == DATE:
+                own = self._open_witness(node)
+                is_equal = (
+                    self._has_rows(own, r) and self._has_rows(r, own, *last_rows) for r in rows
+                )
+                stack += [(node, _Effect())] if not own.is_descending and any(is_equal) else []
+        ends = self._list_end_dates()
+        self._add_leaves(stack)
+        return self._list_end_dates() != ends
+
+    def _has_rows(self, row: Witness, *others: Witness) -> bool:
+        """Return whether each condition of `row` is a condition of one of others."""
+        tests = {
+            self.terms.rename_scopes(test, {other.scope: f"{row.scope} "})
+            for other in others
+            for test in other.conditions
+        }
+        return row.variables <= others[0].variables and row.conditions <= tests
+
+    def _list_end_dates(self) -> frozenset[Column]:
+        """Return the stored dates with which the key rises, except those in a start's row."""
+        scopes = {get_scope(item) for item in self._starts if isinstance(item, Column)}
+        return frozenset(
             item
             for item in self._ends
             if isinstance(item, Column) and item.type == DATE
-            if get_scope(item) == "patient" or get_scope(item) not in map(get_scope, starts)
+            if get_scope(item) not in scopes - {"patient"}
         )
+
+    def _find_unproven_test(
+        self, parameters: Mapping[str, Domain], delay_days: int = 0
+    ) -> str | None:
+        """Return a test that can fail for a later end, from delay_days after the origin on."""
+        starts = [item for item in self._starts if isinstance(item, Column)]
+        ends = self._list_end_dates()
         subtracted = [node for node, is_rising, _ in self._nodes if not is_rising]
         origins = [node for node in subtracted if node.type == DATE]
         if not ends:
@@ -292,6 +356,8 @@ class _Time:
         entries = self._list_entries(
             [s for s in starts if s.type == DATE], ends, origins, parameters
         )
+        if delay_days:
+            origins = [Operation("add", (o, Constant(delay_days, INTEGER)), DATE) for o in origins]
         follow_up = FollowUp(self.terms, starts, ends, origins, values, entries)
         return find_limiting_test(follow_up, rows, self._rows.conditions) if entries else None
 

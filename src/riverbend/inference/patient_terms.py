@@ -112,6 +112,10 @@ class PatientTerms:
         """Return the expressions with which an unknown column rises and falls."""
         return self._dependencies.get(column.name.partition(":")[2], ())
 
+    def list_match_conditions(self) -> list[Expression]:
+        """Return the conditions on the matching row of each left join."""
+        return [test for tests in self._matches.values() for test in tests]
+
     def map_nodes(
         self, root: Expression, find_replacement: Callable[[Expression], Expression | None]
     ) -> Expression:
@@ -223,7 +227,7 @@ class PatientTerms:
                 ):
                     rows = self._select_first_row(rows, *self._rankings[rank])
                 case _:
-                    parts = (p for p in build.split_connective("and", test) if p != build.TRUE)
+                    parts = (p for p in build.split_connective("and", test) if not _is_trivial(p))
                     rows = rows._replace(conditions=(*rows.conditions, *parts))
         return rows
 
@@ -370,7 +374,7 @@ class PatientTerms:
         scope = 1 + max((item.scope for item in nodes if isinstance(item, RowAggregate)), default=0)
         read_scopes = {get_scope(node) for node in nodes if isinstance(node, Column)}
         variables: dict[str, str] = {}
-        for name in (name for name in rows.tables if name in read_scopes):
+        for name in (name for name in rows.tables if name in read_scopes or len(rows.tables) == 1):
             variable = rows.tables[name]
             while variable in variables.values():
                 variable += "'"
@@ -396,6 +400,14 @@ def get_scope(column: Column) -> str:
 def get_table(column: Column) -> str:
     """Return the name of a stored column's table, or the name of an unknown column."""
     return column.name.partition(":")[2].partition(".")[0]
+
+
+def _is_trivial(test: Expression) -> bool:
+    """Return whether test is TRUE, or equates the patient with herself, as a correlation does."""
+    match test:
+        case Operation("equal", (Constant(int(left)), Constant(int(right)))):
+            return left == right
+    return test == build.TRUE
 
 
 def _reads_rows(expression: Expression, rows: Rows) -> bool:
