@@ -30,11 +30,11 @@ A subquery had to repeat every filter of the event's rows, such as `admit_date >
 **What is allowed.** The seven days keep a valid cohort that no rule can tell from a limit otherwise: an emergency visit, an admission within a day or two, and the time to its discharge. That curve describes the patients who were
 admitted so soon. With a longer window, the time must begin at the admission. A flag that the total requires too, as `treated` in `count_if(treated)` and `count_if(treated AND died)`, is no event.
 
-**Figures.** A generated set had 2,734 tables, most of them from 40 ways to compute the time and the event.
+**Figures.** A generated set had 2,734 tables, most of them from 44 ways to compute the time and the event.
 
 | Tables | Before | After |
 |---|--:|--:|
-| Limited through a counted death, and accepted | 108 | 0 |
+| Limited through the death that ends the time, and accepted | 108 | 0 |
 | With an admission up to 8 or 365 days after the start, and accepted | 106 | 0 |
 | Other cohorts that are refused, of 2,273 | 10 | 15 |
 
