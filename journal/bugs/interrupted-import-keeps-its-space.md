@@ -9,7 +9,17 @@ An upload that lacks space also deletes the other incomplete ones that have been
 
 **Rejected.** A salt that follows from the current publication passed both of the tester's scripts. But a replica that misses the repetition would show whether the rows had changed since the first attempt, and privacy precedes availability.
 
-**Limit.** A complete upload stays if its client is killed, cannot reach the replica, or fails in the publication itself, whose outcome can be unknown. It is deleted after 70 minutes, or while rows are lost by the operator's `discard_snapshot`. A second Ctrl-C during the deletion has the same effect, as a later tester showed, so the refusal for space names that call.
-An upload that cannot fit still deletes an idle one that would. The message of the deleted one says to repeat its import.
+**A second fix.** A later tester killed the client after its upload, or pressed Ctrl-C twice, and the complete uploads blocked the restore again. An upload that lacks space now also evicts the complete ones that have been idle for a second.
+Two kinds of unpublished snapshot must survive that: one whose publication is about to commit, and one whose publication a restore has lost.
 
-**Tests.** `test_an_interrupted_import_deletes_its_upload` in `tests/cli/test_snapshot_commands.py`, and `test_an_upload_without_space_replaces_only_an_idle_one` in `tests/owner/test_snapshot_retention.py`. The test after it is the limit's expected failure.
+- An installation leaves an empty marker in `verified/`. Only a snapshot with that marker is evicted, so a lost marker is the safe case.
+- A publication counts the copies with a status call, which now names the snapshot. A replica deletes the marker before it answers. If the log still lacks the publication after 10 minutes, that process may evict the copy again.
+- A replica also deletes the marker of each snapshot that its log names, and passes a read barrier before an eviction.
+
+**Also rejected.** An eviction after some idle time alone would delete the last copy of a lost publication, and would race with a slow commit. A second count after the commit only notices that race.
+
+**Cost.** An upload that cannot fit still evicts an idle one that would, whose import then fails and must be repeated. A publication that has counted the copies and then fails keeps them for 10 minutes.
+If the replica restarts in that time, it cannot tell that from a lost publication. The copy then stays for 70 minutes, or while rows are lost until `discard_snapshot`, which the refusal names.
+
+**Tests.** `test_an_interrupted_import_deletes_its_upload` in `tests/cli/test_snapshot_commands.py`, and those from `test_an_upload_without_space_replaces_only_an_idle_one` on in `tests/owner/test_snapshot_retention.py`.
+The later tester's script, with two killed imports, restarted replicas and room for 2.5 snapshots, now restores the rows.

@@ -123,7 +123,7 @@ def test_an_import_counts_the_copies_again_after_a_concurrent_removal(monkeypatc
     replica, snapshots, peers = mock.AsyncMock(members=members), mock.AsyncMock(), mock.AsyncMock()
     replica.get_file_quorum = lambda: FileQuorum({m.name for m in members}, 5 - len(members))
     snapshots.get_manifest = lambda _: mock.Mock(schema=entry.schema, tables=(), segments=())
-    snapshots.list_snapshot_ids = lambda: {entry.snapshot_id}
+    snapshots.list_snapshot_ids, snapshots.pin_snapshot = lambda: {entry.snapshot_id}, mock.Mock()
     peers.list_peers = lambda: [
         mock.Mock(
             endpoint=mock.Mock(peer_name=member.name),

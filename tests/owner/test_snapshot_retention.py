@@ -1,6 +1,7 @@
 """A replica deletes a snapshot that no dataset uses after its retention time, and no other."""
 
 import asyncio
+import contextlib
 import os
 import time
 from types import SimpleNamespace
@@ -8,9 +9,13 @@ from unittest import mock
 
 import pytest
 
+from riverbend.consensus.file_quorum import FileQuorum
 from riverbend.engine.synthetic import create_synthetic_snapshot
 from riverbend.owner import snapshot_api, snapshots
+from riverbend.owner.dataset_api import DatasetApi
+from riverbend.owner.peers import Peers
 from riverbend.protocol.owner_calls import WriteSnapshotChunk
+from riverbend.system.configuration import Member
 from riverbend.system.errors import ConflictError, UnavailableError
 from tests.data.samples import SCHEMA
 from tests.owner.state_harness import OwnerHarness
@@ -25,7 +30,7 @@ class RetentionHarness:
         clock = SimpleNamespace(monotonic=lambda: self.now, time=time.time)
         monkeypatch.setattr(snapshot_api, "time", clock)
         monkeypatch.setattr(snapshots, "time", clock)
-        self.store, self.owner = create_store(directory), OwnerHarness()
+        self.directory, self.owner = directory, OwnerHarness()
         self.replaced_id, self.current_id, self.unpublished_id = (
             create_synthetic_snapshot(SCHEMA, 10, seed, directory) for seed in range(3)
         )
@@ -33,11 +38,22 @@ class RetentionHarness:
         self.owner.publish_dataset(self.current_id)
         self.replica = mock.AsyncMock(is_active=True)
         self.peers = [SimpleNamespace(status=None) for _ in range(2)]
+        self.restart_replica()
+
+    def restart_replica(self):
+        self.store = create_store(self.directory)
         peers = SimpleNamespace(list_peers=lambda: self.peers)
         self.api = snapshot_api.SnapshotApi("a", self.owner.state, self.replica, self.store, peers)
 
     def install_snapshot(self, snapshot_id):
         assert asyncio.run(self.store.install_snapshot(snapshot_id))
+
+    def write_chunk(self, now):
+        """Return whether the first chunk of another upload has space."""
+        self.now = now
+        with contextlib.suppress(ConflictError):
+            asyncio.run(self.store.write_chunk(WriteSnapshotChunk("a" * 64, "a", 0, b"rows")))
+        return self.store.list_staged_ids() == ["a" * 64]
 
     def run_pass(self, now):
         """Run the deletion loop until it sleeps, and return the ids that remain."""
@@ -130,15 +146,77 @@ def test_an_upload_without_space_replaces_only_an_idle_one(harness, monkeypatch)
         asyncio.run(harness.store.write_chunk(WriteSnapshotChunk(first_id, "a", 4, b"rows")))
 
 
-@pytest.mark.xfail(strict=True, raises=ConflictError, reason="its client may yet publish it")
-def test_a_complete_upload_of_a_killed_client_does_not_block_the_next_import(harness, monkeypatch):
+@pytest.fixture
+def upload_id(harness, tmp_path, monkeypatch):
+    """The id of a complete upload, beside which the disk has no space for another."""
+    path = tmp_path / create_synthetic_snapshot(SCHEMA, 10, 3, tmp_path)
+    path.rename(path.with_name(f"staging-{path.name}"))
+    harness.install_snapshot(path.name)
+
     def check_free_space(_directory, _byte_count):
-        if harness.unpublished_id in harness.store.list_stored_ids():
+        if path.exists():
             raise ConflictError("too little free space")
 
     monkeypatch.setattr(snapshots, "check_free_space", check_free_space)
-    harness.install_snapshot(harness.current_id)
-    harness.install_snapshot(harness.unpublished_id)
-    harness.run_pass(600)
-    asyncio.run(harness.store.write_chunk(WriteSnapshotChunk("a" * 64, "a", 0, b"rows")))
-    assert harness.store.list_staged_ids() == ["a" * 64]
+    return path.name
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("is_publication_lost", [False, True])
+def test_a_complete_upload_of_a_killed_client_does_not_block_the_next_import(
+    harness, upload_id, is_restarted, is_publication_lost
+):
+    if is_publication_lost:
+        harness.owner.state.governance.datasets.clear()
+    if is_restarted:
+        harness.restart_replica()
+    earlier_ids = harness.store.list_stored_ids()
+    assert not harness.write_chunk(now=1)
+    assert harness.write_chunk(now=2)
+    assert harness.store.list_stored_ids() == earlier_ids - {upload_id}
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_an_upload_that_a_publication_has_counted_is_evicted_only_if_that_has_failed(
+    harness, upload_id, is_restarted
+):
+    harness.store.pin_snapshot(upload_id)
+    if is_restarted:
+        harness.restart_replica()
+    assert not harness.write_chunk(now=600)
+    # A restore may have lost the publication since an earlier process pinned it.
+    assert harness.write_chunk(now=601) != is_restarted
+
+
+@pytest.mark.parametrize("event", ["pin", "publication", "outage"])
+def test_an_eviction_depends_on_the_state_after_its_read_barrier(harness, upload_id, event):
+    harness.replica.read_barrier.side_effect = {
+        "pin": lambda: harness.store.pin_snapshot(upload_id),
+        "publication": lambda: harness.owner.publish_dataset(upload_id),
+        "outage": UnavailableError("no leader"),
+    }[event]
+    assert not harness.write_chunk(now=2)
+    assert harness.store.has_snapshot(upload_id)
+
+
+def test_a_snapshot_whose_publication_was_lost_is_never_evicted(harness, upload_id):
+    harness.owner.publish_dataset(upload_id)
+    harness.run_pass(0)
+    harness.owner.state.governance.datasets.clear()
+    harness.store.pin_snapshot(upload_id)
+    assert not harness.write_chunk(now=1000)
+
+
+def test_a_publication_pins_each_copy_that_it_counts(harness, upload_id):
+    members = [Member(name, f"{name}:1", f"{name}:2") for name in "ab"]
+    replica = mock.AsyncMock(members=members, get_file_quorum=lambda: FileQuorum({"a", "b"}, 1))
+    own_store = mock.Mock(list_snapshot_ids=lambda: {upload_id})
+    peer_api = DatasetApi("b", None, replica, harness.store, None, mock.Mock(), None)
+    peers = Peers(SimpleNamespace(name="a"), None, replica)
+    peers.create_endpoint = lambda _: mock.Mock(
+        peer_name="b", call=lambda call, _: peer_api._get_peer_status(None, call)
+    )
+    api = DatasetApi("a", None, replica, own_store, peers, None, None)
+    asyncio.run(api._check_import_copies(upload_id))
+    own_store.pin_snapshot.assert_called_once_with(upload_id)
+    assert not harness.write_chunk(now=2)

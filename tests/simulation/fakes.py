@@ -148,6 +148,9 @@ class FakeSnapshotStore:
         """No snapshot has a directory that could be deleted."""
         return set()
 
+    def pin_snapshot(self, snapshot_id):
+        """No snapshot is evicted."""
+
     def get_age_seconds(self, snapshot_id):
         return 0.0
 

@@ -129,10 +129,14 @@ class DatasetApi:
         checked_ids = None if None in ids_by_name.values() else held_ids
         self._check_copies(ids_by_name, checked_ids, message_prefix)
 
-    async def _list_copies(self) -> dict[str, frozenset[str] | None]:
+    async def _list_copies(
+        self, pinned_snapshot_id: str | None = None
+    ) -> dict[str, frozenset[str] | None]:
         """Return each member's verified snapshots, or None if it does not answer."""
         await self._replica.read_barrier()
-        await self._peers.refresh_statuses()
+        if pinned_snapshot_id:
+            self._snapshots.pin_snapshot(pinned_snapshot_id)
+        await self._peers.refresh_statuses(pinned_snapshot_id)
         ids_by_peer = {
             peer.endpoint.peer_name: peer.status.snapshot_ids
             for peer in self._peers.list_peers()
@@ -260,7 +264,7 @@ class DatasetApi:
 
     async def _check_import_copies(self, snapshot_id: str) -> FileQuorum:
         """Return the current quorum, or raise UnavailableError if too few of it have the rows."""
-        ids_by_name = await self._list_copies()
+        ids_by_name = await self._list_copies(pinned_snapshot_id=snapshot_id)
         quorum = self._replica.get_file_quorum()
         if quorum.membership_index == UNAPPLIED_INDEX:
             raise UnavailableError("a change of the hospital's replicas awaits its commit")
@@ -289,8 +293,10 @@ class DatasetApi:
         return self._workers.arrays.select_arrays(call, self._workers.worker_count)
 
     async def _get_peer_status(
-        self, _caller: Identity, _call: tasks.GetPeerStatus
+        self, _caller: Identity, call: tasks.GetPeerStatus
     ) -> tasks.PeerStatus:
+        if call.pinned_snapshot_id:
+            self._snapshots.pin_snapshot(call.pinned_snapshot_id)
         is_ready = self._replica.is_active and self._workers.is_ready()
         worker_count = self._workers.worker_count if is_ready else 0
         return tasks.PeerStatus(

@@ -97,9 +97,10 @@ class Peers:
         clocks = (p.status.clock + is_extrapolated * p.get_status_age() for p in peers if p.status)
         return [time.time(), *clocks]
 
-    async def refresh_statuses(self) -> None:
-        """Ask every peer for its status."""
-        await asyncio.gather(*map(self._refresh_status, self.list_peers()))
+    async def refresh_statuses(self, pinned_snapshot_id: str | None = None) -> None:
+        """Ask every peer for its status. pinned_snapshot_id is as in GetPeerStatus."""
+        peers = self.list_peers()
+        await asyncio.gather(*(self._refresh_status(peer, pinned_snapshot_id) for peer in peers))
 
     async def watch_peers(self, list_snapshot_ids: Callable[[], set[str]]) -> None:
         """Keep the statuses current, until cancelled."""
@@ -122,10 +123,10 @@ class Peers:
             for peer in self._peers.values():
                 peer.status = None
 
-    async def _refresh_status(self, peer: Peer) -> None:
-        status = None
+    async def _refresh_status(self, peer: Peer, pinned_snapshot_id: str | None = None) -> None:
+        status, call = None, tasks.GetPeerStatus(pinned_snapshot_id)
         with contextlib.suppress(RiverbendError):
-            status = await peer.endpoint.call(tasks.GetPeerStatus(), _STATUS_TIMEOUT_SECONDS)
+            status = await peer.endpoint.call(call, _STATUS_TIMEOUT_SECONDS)
         if peer.status and not status:
             # Closing fails the tasks that a paused peer holds, so they are computed elsewhere.
             peer.endpoint.close()

@@ -38,6 +38,9 @@ class SnapshotApi:
     # By snapshot id, the monotonic time at which this process first saw it replaced.
     _replacement_times: dict[str, float] = field(default_factory=dict)
 
+    def __post_init__(self) -> None:
+        self._snapshots.on_full_disk = self._evict_uploads
+
     def register_calls(self, service: Service) -> None:
         """Let service answer the calls."""
         service.register(snapshot_calls.GetPublication, ["operator"], self._get_publication)
@@ -48,6 +51,7 @@ class SnapshotApi:
     async def delete_replaced_snapshots(self, on_deletion: Callable[[], None]) -> None:
         """Until cancelled, delete each snapshot whose retention has ended."""
         while True:
+            self._protect_published_snapshots()
             for snapshot_id in self._snapshots.list_staged_ids():
                 if self._snapshots.get_age_seconds(snapshot_id) > RETENTION_SECONDS:
                     await self._snapshots.remove_staged_files(snapshot_id)
@@ -61,6 +65,27 @@ class SnapshotApi:
                     await self._delete_expired_snapshots(on_deletion)
             pending_delays = (delay for delay in delays.values() if delay > 0)
             await asyncio.sleep(min([_DELETION_INTERVAL_SECONDS, *pending_delays]))
+
+    def _list_published_ids(self) -> set[str]:
+        governance = self._state.governance
+        current_ids = {entry.snapshot_id for entry in governance.datasets.values()}
+        return current_ids | governance.list_replaced_snapshots()
+
+    def _protect_published_snapshots(self) -> None:
+        """A publication does not pin the copies that are installed after its count."""
+        for snapshot_id in self._snapshots.list_stored_ids() & self._list_published_ids():
+            self._snapshots.forbid_eviction(snapshot_id)
+
+    async def _evict_uploads(self) -> None:
+        """Delete the complete uploads of interrupted imports, also while rows are lost."""
+        if not any(map(self._snapshots.is_evictable, self._snapshots.list_stored_ids())):
+            return
+        with contextlib.suppress(UnavailableError):
+            # This replica may have missed a publication.
+            await self._replica.read_barrier()
+            if self._state.ledger.is_confirmed:
+                for snapshot_id in self._snapshots.list_stored_ids() - self._list_published_ids():
+                    await self._snapshots.evict_snapshot(snapshot_id)
 
     async def _delete_expired_snapshots(self, on_deletion: Callable[[], None]) -> None:
         # This replica may have missed a publication.
@@ -125,9 +150,7 @@ class SnapshotApi:
     ) -> None:
         await self._snapshots.remove_staged_files(call.snapshot_id)
         await self._replica.read_barrier()
-        governance = self._state.governance
-        current_ids = {entry.snapshot_id for entry in governance.datasets.values()}
-        if call.snapshot_id not in current_ids | governance.list_replaced_snapshots():
+        if call.snapshot_id not in self._list_published_ids():
             await self._snapshots.remove_snapshot(call.snapshot_id)
 
     async def _get_publication(

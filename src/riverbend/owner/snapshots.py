@@ -12,7 +12,7 @@ import logging
 import os
 import shutil
 import time
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -44,6 +44,8 @@ _logger = logging.getLogger(__name__)
 _CHUNK_TIMEOUT_SECONDS = 30.0
 # An upload that has written nothing for this long yields its space to another.
 _IDLE_UPLOAD_SECONDS = 1.0
+# A publication that has counted a copy commits within this time, or never.
+_PIN_SECONDS = 600.0
 _STAGING_PREFIX = "staging-"
 _SNAPSHOT_ID_PATTERN = "[0-9a-f]" * 64
 # Each recheck reads this much of a snapshot, for damage that changes no file time.
@@ -97,6 +99,8 @@ class SnapshotStore:
     def __init__(self, config: NodeConfig) -> None:
         # Gets the id of a snapshot that has been deleted.
         self.on_removal: Callable[[str], None] = lambda _: None
+        # Awaited once if a chunk lacks space, before its second attempt.
+        self.on_full_disk: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
         # The snapshots for whose last fetch the disk had too little space.
         self.oversized_ids: set[str] = set()
         self._directory = config.snapshot_directory
@@ -110,6 +114,8 @@ class SnapshotStore:
         self._installation_lock = asyncio.Lock()
         # By snapshot id, the monotonic time of its last chunk, installation or touch.
         self._use_times: dict[str, float] = {}
+        # By the id of an unpublished snapshot, the monotonic time of its last pin_snapshot.
+        self._pin_times: dict[str, float] = {}
         self._start_time = time.monotonic()
         for path in self._directory.glob(f"{_STAGING_PREFIX}*"):
             shutil.rmtree(path, ignore_errors=True)
@@ -222,6 +228,8 @@ class SnapshotStore:
                 continue
             if path != final_path:
                 self._commit_files(path, final_path)
+                with contextlib.suppress(OSError):
+                    self._get_marker_path(snapshot_id).touch()
             return manifest
         return None
 
@@ -289,6 +297,7 @@ class SnapshotStore:
                 for snapshot_id in set(self.list_staged_ids()) - {chunk.snapshot_id}:
                     if self.get_age_seconds(snapshot_id) > _IDLE_UPLOAD_SECONDS:
                         await self.remove_staged_files(snapshot_id)
+                await self.on_full_disk()
                 await asyncio.to_thread(write)
         except (ConflictError, OSError) as error:
             await self.remove_staged_files(chunk.snapshot_id)
@@ -356,14 +365,47 @@ class SnapshotStore:
 
     async def remove_snapshot(self, snapshot_id: str) -> None:
         """Delete a snapshot. A job that has started keeps its chunks."""
-        path = self._directory / snapshot_id
         async with self._installation_lock:
-            self._manifests.pop(snapshot_id, None)
-            self._unchecked_blocks.pop(snapshot_id, None)
-            self.on_removal(snapshot_id)
-            (self._verification_directory / snapshot_id).unlink(missing_ok=True)
-            get_checksum_path(self._verification_directory, snapshot_id).unlink(missing_ok=True)
-            await asyncio.to_thread(shutil.rmtree, path, ignore_errors=True)
+            await self._remove_files(snapshot_id)
+
+    async def _remove_files(self, snapshot_id: str) -> None:
+        self._manifests.pop(snapshot_id, None)
+        self._unchecked_blocks.pop(snapshot_id, None)
+        self.on_removal(snapshot_id)
+        self.forbid_eviction(snapshot_id)
+        (self._verification_directory / snapshot_id).unlink(missing_ok=True)
+        get_checksum_path(self._verification_directory, snapshot_id).unlink(missing_ok=True)
+        await asyncio.to_thread(shutil.rmtree, self._directory / snapshot_id, ignore_errors=True)
+
+    def _get_marker_path(self, snapshot_id: str) -> Path:
+        """The file exists from the installation until a publication counts or names the copy."""
+        return self._verification_directory / f"{snapshot_id}.unpublished"
+
+    def forbid_eviction(self, snapshot_id: str) -> None:
+        """Keep a published snapshot from evict_snapshot, even if a restore loses that record."""
+        self._pin_times.pop(snapshot_id, None)
+        with contextlib.suppress(OSError):
+            self._get_marker_path(snapshot_id).unlink()
+
+    def pin_snapshot(self, snapshot_id: str) -> None:
+        """Forbid eviction for _PIN_SECONDS, or for good if this process ends before then."""
+        if snapshot_id in self._pin_times or self._get_marker_path(snapshot_id).exists():
+            self.forbid_eviction(snapshot_id)
+            self._pin_times[snapshot_id] = time.monotonic()
+
+    def is_evictable(self, snapshot_id: str) -> bool:
+        """Tell whether snapshot_id is an idle upload on which no publication can depend."""
+        if self.get_age_seconds(snapshot_id) <= _IDLE_UPLOAD_SECONDS:
+            return False
+        if snapshot_id in self._pin_times:
+            return time.monotonic() - self._pin_times[snapshot_id] > _PIN_SECONDS
+        return self._get_marker_path(snapshot_id).exists()
+
+    async def evict_snapshot(self, snapshot_id: str) -> None:
+        """Delete a snapshot if is_evictable. No pin can come between the test and the removal."""
+        async with self._installation_lock:
+            if self.is_evictable(snapshot_id):
+                await self._remove_files(snapshot_id)
 
     def get_age_seconds(self, snapshot_id: str) -> float:
         """Return the time since the snapshot was written, installed or touched, or the start."""

@@ -233,6 +233,9 @@ class PeerStatus(msgspec.Struct, frozen=True):
 class GetPeerStatus(Call[PeerStatus], frozen=True):
     """Also serves as the check that the peer is alive."""
 
+    # The snapshot whose copies a publication counts, and which the peer must then keep.
+    pinned_snapshot_id: SnapshotId | None = None
+
 
 class ProbeHub(Call[None], frozen=True):
     """Fail unless the hub answers the receiving replica now."""
