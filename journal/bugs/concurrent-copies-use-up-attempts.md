@@ -7,6 +7,6 @@
 **Cause.** Each refusal of one call makes the attempts of the others stale, and a client made only 5 attempts.
 
 **Fix.** It makes up to 100. Each further attempt follows a reply of the hub, so an outage is reported as soon as before. None of 180 calls then failed.
-Far more concurrent calls with one key can still reach the limit, and repeating them is safe. Such calls also [skip the wait for the fit](repeated-run-skips-wait-for-fit.md), with either limit.
+Far more concurrent calls with one key can still reach the limit, and repeating them is safe. Such calls also [skipped the wait for the fit](repeated-run-skips-wait-for-fit.md), with either limit.
 
 **Test.** `test_a_submission_outlasts_the_refusals_of_concurrent_copies` in `tests/hub/test_refused_runs.py`.

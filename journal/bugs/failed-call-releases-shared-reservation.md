@@ -1,4 +1,4 @@
-# A cancelled call releases the reservation of a concurrent call with its `fit_id` (open)
+# A cancelled call released the reservation of a concurrent call with its `fit_id`
 
 **Found by** an independent model tester of the core.
 
@@ -7,9 +7,14 @@ The other call left out that hospital, after it had paid 0.1. In one such histor
 
 **Cause.** Reservations are stored by run id, which the calls share, and a call releases its reservation however it ends.
 
-**Options.** These were judged by reading, and neither was built.
+**Fix.** Each call has a random id. A reservation lists its latest 32 callers, and ends with the last release. The tester's script then had whole fits in 3 of 3 trials, against none before.
 
-- The reservation could name its callers, and end with the last. That is the likely fix. It adds a field to the call, the log's command and the stored row.
-- A cancelled call could leave its reservation to expire. Near a limit, every interrupted fit would then delay the next check by 15 s, which is far more common than two calls with one id.
+**Cost.** `ReserveDebits`, the log's command and the stored row have one more field, and a second caller takes a commit. A killed caller stays listed, so if its repetition fails, the reservation lasts until its lease ends after 15 s.
 
-**Test.** `test_failed_call_keeps_the_reservation_of_a_concurrent_call_with_its_fit_id` in `tests/promises/test_wasted_charges.py` is the expected failure.
+**Rejected.** A cancelled call could leave its reservation to expire. Near a limit, every interrupted fit would then delay the next check by 15 s, which is far more common than two calls with one id.
+
+**What remains.** A call reserves only when it starts a round. One that has joined during the current round has no reservation yet, so the failure of the first call still ends the only one.
+By reading, reserving at the join would mark the fit as unchecked until the first call's next renewal, and runs that allow reuse pass an unchecked fit. A whole check at the join would make a call wait, or fail, for a round that is already paid. Neither was built.
+
+**Tests.** `test_failed_call_keeps_the_reservation_of_a_concurrent_call_with_its_fit_id` in `tests/promises/test_wasted_charges.py`, and `test_shared_reservation_ends_with_its_last_caller` in `tests/hub/test_reservation_gaps.py`.
+The test after the first is the expected failure.

@@ -132,6 +132,29 @@ def test_runs_past_the_spare_epsilon_of_a_fit_need_a_reservation(network, limit)
     )
 
 
+@pytest.mark.parametrize("skips_wait", [False, True])
+def test_reservation_admits_only_a_submission_that_has_waited(network, skips_wait):
+    network.request_id = reserve_fit(network, 10)
+    reserve_debits(network, network.request_id, {"key": 10**6})
+    with pytest.raises(ConflictError, match="an earlier fit") if skips_wait else nullcontext():
+        assert network.call(SubmitRun(network.sign_run("key"), skips_wait=skips_wait)).run
+
+
+@pytest.mark.parametrize(
+    ("releasing_ids", "is_kept"), [([1], True), ([2, 2], True), ([2, 1], False), ([0], False)]
+)
+def test_shared_reservation_ends_with_its_last_caller(network, releasing_ids, is_kept):
+    other_id, rounds = network.request_id, integrate_model(network)
+    call = ReserveDebits(network.request_id, dict(rounds), DATASETS)
+    for caller_id in (1, 2):
+        network.call(replace(call, caller_id=caller_id))
+    for caller_id in releasing_ids:
+        network.call(replace(call, datasets=[], caller_id=caller_id))
+    assert bool(reserve_debits(network, other_id, {"later": 1})) == is_kept
+    network.hub.run_for(RESERVATION_LEASE_SECONDS + 1)
+    assert not reserve_debits(network, other_id, {"later": 1})
+
+
 def start_reusing_run(network, request_id, key, epsilon):
     run = replace(
         build_run(request_id, key, epsilon), reuse="allowed", deadline_milliseconds=60_000

@@ -586,7 +586,6 @@ def test_later_plain_run_takes_nothing_that_a_fit_has_reserved(cluster, rika, ow
     assert not fit.excluded and result.excluded == {"hospital-01": "researcher_cap"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reservation counts as its check")
 def test_repeated_plain_run_takes_nothing_that_a_fit_has_reserved(
     cluster, rika, owner, monkeypatch
 ):
@@ -594,7 +593,12 @@ def test_repeated_plain_run_takes_nothing_that_a_fit_has_reserved(
     cap = owner.get_spending(DATASETS[0]).by_researcher.get("rika", 0) + Decimal("1.2")
     owner.set_policy(DATASETS[0], researcher_cap=cap)
     wait_until(lambda: rika.list_datasets(DATASETS[:1])[0].budget.researcher_cap == cap)
-    submit_run, calls = AsyncClient.submit_run, []
+    submit_run, check_lease = AsyncClient.submit_run, AsyncClient._check_lease
+    calls, checked_keys = [], []
+
+    async def record_check(client, run, *arguments, **options):
+        checked_keys.append(run.idempotency_key)
+        return await check_lease(client, run, *arguments, **options)
 
     async def submit_after_repeated_run(client, *arguments, **options):
         if arguments[-1] == "a/2":
@@ -602,9 +606,10 @@ def test_repeated_plain_run_takes_nothing_that_a_fit_has_reserved(
             await client.call_hub(ReserveDebits(other.id, {"key": parse_epsilon("0.5")}, DATASETS))
             execute_run = other_client.execute_run
             calls.append(pool.submit(execute_run, other.id, epsilon="0.5", idempotency_key="key"))
-            await asyncio.to_thread(concurrent.futures.wait, calls, 20)
+            await asyncio.to_thread(wait_until, lambda: calls[0].done() or "key" in checked_keys)
         return await submit_run(client, *arguments, **options)
 
+    monkeypatch.setattr(AsyncClient, "_check_lease", record_check)
     monkeypatch.setattr(AsyncClient, "submit_run", submit_after_repeated_run)
     with cluster.connect("rika") as other_client, concurrent.futures.ThreadPoolExecutor() as pool:
         try:
@@ -614,7 +619,6 @@ def test_repeated_plain_run_takes_nothing_that_a_fit_has_reserved(
     assert not fit.excluded and result.excluded == {"hospital-01": "researcher_cap"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the calls share one reservation")
 def test_failed_call_keeps_the_reservation_of_a_concurrent_call_with_its_fit_id(
     cluster, rika, monkeypatch
 ):
@@ -637,6 +641,38 @@ def test_failed_call_keeps_the_reservation_of_a_concurrent_call_with_its_fit_id(
     monkeypatch.setattr(AsyncClient, "submit_run", submit_after_failed_call)
     rika.fit_model(request.id, fit_id="a")
     assert reserved_epsilons[0] > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a new round takes a lease")
+def test_failed_call_keeps_the_reservation_of_a_call_that_has_joined_its_round(
+    cluster, rika, monkeypatch
+):
+    request = approve_request(cluster, rika, **LOGISTIC)
+    client, waiting_ids = rika.asynchronous, asyncio.Queue()
+    call = ReserveDebits(request.id, {f"later/{number}": 1 for number in range(1, 5)}, DATASETS)
+
+    async def wait_until_cancelled(_client, run_id):
+        waiting_ids.put_nowait(run_id)
+        await asyncio.Future()
+
+    async def sum_epsilons_after_cancellation():
+        fits = []
+        for _ in range(2):
+            fits.append(asyncio.create_task(client.fit_model(request.id, fit_id="a")))
+            await asyncio.wait_for(waiting_ids.get(), 120)
+        fits[0].cancel()
+        await asyncio.wait(fits[:1])
+        debits = (await client.call_hub(call)).open_debits
+        await client.call_hub(replace(call, datasets=[]))
+        fits[1].cancel()
+        await asyncio.wait(fits)
+        return sum(item.epsilon_sum for item in debits if item.is_same_request)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(AsyncClient, "wait_for_result", wait_until_cancelled)
+        epsilon_sum = rika.run_coroutine(sum_epsilons_after_cancellation())
+    rika.wait_for_result(compute_run_id("rika", request.id, "a/1"))
+    assert epsilon_sum >= len(DATASETS) * parse_epsilon("0.875")
 
 
 @pytest.mark.parametrize("is_answered", [False, True])

@@ -369,7 +369,12 @@ class ResearcherClient(RunSender):
                 encoded, non_text_names = guess_encoding(parameters)
                 guess = msgspec.structs.replace(run, parameters=encoded)
                 return await self._send_run(
-                    guess, started_at, is_key_new, non_text_names, is_unchecked=True
+                    guess,
+                    started_at,
+                    is_key_new,
+                    non_text_names,
+                    is_unchecked=True,
+                    skips_wait=True,
                 )
             except (InvalidRequestError, ConflictError) as error:
                 if isinstance(error, ConflictError) and not needs_reservation(error):

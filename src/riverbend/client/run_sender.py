@@ -4,6 +4,7 @@ import asyncio
 import collections
 import contextlib
 import functools
+import secrets
 import time
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -132,6 +133,7 @@ class RunSender(RunReader):
         is_key_new: bool,
         non_text_names: Sequence[str] = (),
         is_unchecked: bool = False,
+        skips_wait: bool = False,
     ) -> hub_calls.RunStatus:
         signed = self.credentials.sign("run", run.encode_for_signature())
         waited_milliseconds = int((time.monotonic() - started_at) * 1000)
@@ -147,6 +149,7 @@ class RunSender(RunReader):
             was_admitted=loss_digest is not None
             or (not is_key_new and run_id in self._own_run_ids),
             loss_digest=loss_digest or b"",
+            skips_wait=skips_wait,
         )
         status = await self._submitter.send_submission(call)
         if not run.is_check:
@@ -168,10 +171,12 @@ class RunSender(RunReader):
         self, run: RunDocument, started_at: float, is_key_new: bool
     ) -> hub_calls.RunStatus:
         """Send run without a check of its price, but after any fit whose budget it could take."""
+        # A round follows the wait of its fit.
+        skips_wait = FIT_ROUND not in run.parameters
         try:
-            return await self._send_run(run, started_at, is_key_new)
+            return await self._send_run(run, started_at, is_key_new, skips_wait=skips_wait)
         except ConflictError as error:
-            if not needs_reservation(error) or FIT_ROUND in run.parameters:
+            if not (needs_reservation(error) and skips_wait):
                 raise
         async with self._hold_lease(run, {run.idempotency_key: run.epsilon}) as lease:
             _, wait_end_time = await self._check_lease(run, lease)
@@ -193,7 +198,8 @@ class RunSender(RunReader):
     @contextlib.asynccontextmanager
     async def _hold_lease(self, run: RunDocument, epsilons: dict[str, int]) -> AsyncIterator[Lease]:
         """Make later checks count epsilons, by idempotency key: of run and of any later rounds."""
-        call = ReserveDebits(run.request_id, epsilons, list(run.datasets))
+        caller_id = 1 + secrets.randbits(61)
+        call = ReserveDebits(run.request_id, epsilons, list(run.datasets), caller_id=caller_id)
         reservation = await self.call_hub(call)
         lease = Lease(replace(call, rank=reservation.rank), reservation)
         renewal = asyncio.create_task(self._renew_reservation(lambda: lease.call))
@@ -281,7 +287,7 @@ class RunSender(RunReader):
             if reservation.rank not in (0, previous_rank):
                 # What ended this lease may have ended the earlier ones, so those renew first.
                 await asyncio.sleep(RESERVATION_LEASE_SECONDS)
-                await self.call_hub(replace(call, datasets=[]))
+                await self.call_hub(replace(call, datasets=[], caller_id=0))
                 reservation, progress_time = await self.call_hub(call), time.monotonic()
             wait_end_time = time.monotonic()
             if reservation.open_debits != previous_debits:

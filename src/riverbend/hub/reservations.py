@@ -161,9 +161,8 @@ class ReservationTable:
         }
         names = sorted(set(call.datasets))
         silent_owners = tuple(sorted(set(map(get_owner, names)).intersection(call.silent_owners)))
-        command = ReserveRuns(
-            caller.name, call.request_id, epsilons, names, call.rank, silent_owners
-        )
+        fields = caller.name, call.request_id, epsilons, names, call.rank, silent_owners
+        command = ReserveRuns(*fields, caller_id=call.caller_id)
         # Otherwise the submission is refused, with its precise cause.
         if state.requests.find_state(call.request_id) == "integrated":
             self._listings.find_request(caller, call.request_id)
@@ -193,6 +192,8 @@ class ReservationTable:
         if not (run_ids := self._list_leased_ids(command)):
             return True
         row = self._state.reservations.rows[run_ids[-1]]
+        if command.caller_id not in row.caller_ids:
+            return True
         stored = list(row.datasets), row.silent_owners, row.spare_epsilons
         is_due = self._lease_ages.get(run_ids[-1], math.inf) >= _RENEWAL_AGE_SECONDS
         return is_due or stored != (command.datasets, command.silent_owners, command.spare_epsilons)

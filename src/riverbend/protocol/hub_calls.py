@@ -289,6 +289,8 @@ class SubmitRun(Call[RunStatus], frozen=True):
     was_admitted: bool = False
     # The RunStatus.loss_digest of that admission, if the client has it.
     loss_digest: Digest = b""
+    # Whether the call has not waited for earlier fits, so that no reservation of the run counts.
+    skips_wait: bool = False
 
     def is_refusal_final(self, error: BaseException) -> bool:
         # These follow from the signed bytes or from a final state, or else the log records them.

@@ -75,3 +75,6 @@ class ReserveDebits(Call[Reservation], frozen=True):
     # For a fit: what later runs may spend without taking its budget. Beyond that, the hub admits
     # only runs with a reservation.
     spare_epsilons: EpsilonTotals = EpsilonTotals()
+    # Random for each of the concurrent calls with one key. Their reservation ends with the last
+    # release, or with one whose caller_id is 0.
+    caller_id: Count = 0

@@ -160,6 +160,7 @@ class RunApi:
                 was_admitted=call.was_admitted,
                 loss_digest=call.loss_digest,
                 allows_reuse=document.allows_reuse(bool(limits.request.draft.shared)),
+                skips_wait=call.skips_wait,
             )
             if found := await self._admissions.submit_input(
                 admission, False, admission.count_bytes()

@@ -68,6 +68,8 @@ class Admission(_Record, frozen=True):
     loss_digest: bytes = b""
     # Whether a hospital may answer it from stored values, without a charge.
     allows_reuse: bool = False
+    # As in SubmitRun.
+    skips_wait: bool = False
 
     def count_bytes(self) -> int:
         """Return an upper bound on the encoded size. The other texts also occur in signed."""
@@ -186,6 +188,7 @@ class ReserveRuns(Command, frozen=True):
     silent_owners: tuple[Name, ...] = ()
     # None unless it is of a fit.
     spare_epsilons: EpsilonTotals | None = None
+    caller_id: Count = 0
 
 
 class ExpireReservations(Command, frozen=True):

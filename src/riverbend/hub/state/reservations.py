@@ -22,6 +22,8 @@ from riverbend.protocol.reservations import (
 )
 from riverbend.system.errors import ConflictError
 
+_MAX_CALLER_COUNT = 32
+
 
 class ReservedRun(msgspec.Struct, frozen=True, array_like=True):
     """A run from its reservation until it closes. It has a lease while it is not running."""
@@ -41,6 +43,12 @@ class ReservedRun(msgspec.Struct, frozen=True, array_like=True):
     later_epsilons: EpsilonTotals = EpsilonTotals()
     # The hub adds the retry of a round, so a renewal does not name it.
     is_retry: bool = False
+    # The ReserveDebits.caller_id of the latest calls that have not released it.
+    caller_ids: tuple[int, ...] = ()
+
+    def list_other_callers(self, caller_id: int) -> tuple[int, ...]:
+        """Return caller_ids without caller_id, and with room for it."""
+        return tuple(item for item in self.caller_ids if item != caller_id)[1 - _MAX_CALLER_COUNT :]
 
     def add_later_run(self, researcher: str, epsilon: int) -> "ReservedRun":
         """Return this row with epsilon added to later_epsilons."""
@@ -78,7 +86,7 @@ class ReservedRunTable:
 
     def reserve_runs(self, index: int, command: ReserveRuns) -> None:
         """Add, renew or end a reservation."""
-        rows, datasets = self.rows, frozenset(command.datasets)
+        rows, datasets, caller_id = self.rows, frozenset(command.datasets), command.caller_id
         known_rows = {run_id: rows[run_id] for run_id in command.epsilons if run_id in rows}
         ranks = {row.rank for row in known_rows.values()} | ({command.rank} - {0})
         # A renewal replaces the whole reservation, which so stays within one run or one fit.
@@ -88,6 +96,8 @@ class ReservedRunTable:
             is_kept = datasets and (row.is_retry or run_id in self._runs.unfinished)
             if row.rank in ranks and is_own and not is_kept:
                 del rows[run_id]
+                if not datasets and caller_id and (others := row.list_other_callers(caller_id)):
+                    rows[run_id] = replace(row, caller_ids=others)
         items = command.epsilons.items() if datasets else ()
         epsilons = {run_id: item for run_id, item in items if not self._runs.find_entry(run_id)}
         if not epsilons.keys() <= known_rows.keys():
@@ -103,13 +113,16 @@ class ReservedRunTable:
         last_sequence = max(sequences, default=self._runs.last_sequence)
         for run_id, epsilon in epsilons.items():
             fields = (command.researcher, command.request_id, epsilon, tuple(command.datasets))
+            known_row = known_rows.get(run_id)
+            other_ids = known_row.list_other_callers(caller_id) if known_row else ()
             rows[run_id] = ReservedRun(
                 rank,
                 last_sequence,
                 *fields,
                 command.silent_owners,
                 command.spare_epsilons,
-                known_rows[run_id].later_epsilons if run_id in known_rows else EpsilonTotals(),
+                known_row.later_epsilons if known_row else EpsilonTotals(),
+                caller_ids=(*other_ids, caller_id),
             )
 
     def _add_later_run(
@@ -127,9 +140,9 @@ class ReservedRunTable:
 
         Otherwise return the rows that its admission changes, for record_admission.
         """
+        has_waited = admission.run_id in self.rows and not admission.skips_wait
         # A request in another state has its own refusal, and gets no reservation.
-        is_plain = admission.is_counted and admission.run_id not in self.rows
-        is_plain &= quota.state == "integrated"
+        is_plain = admission.is_counted and not has_waited and quota.state == "integrated"
         if not (is_plain and any(row.spare_epsilons for row in self.rows.values())):
             return {}
         document, researcher = decode_document(admission.signed), admission.researcher
