@@ -26,6 +26,10 @@ def test_the_library_serves_a_colleague(create_cluster, open_console, check_page
     click_button(owner, "Approve selected")
     check_page(owner, "library-approved", "You approved 4 requests")
 
+    click_link(colleague, "Library")
+    check_page(colleague, "library-unpublished", "Catalogs that have no published result")
+    click_link(colleague, "Patients by condition")
+    check_page(colleague, "catalog-unpublished", "Patients by condition")
     click_link(rika, "Patients by condition")
     rika.get_by_label("year").fill("2025")
     click_button(rika, "Start run")
@@ -33,6 +37,7 @@ def test_the_library_serves_a_colleague(create_cluster, open_console, check_page
 
     click_link(colleague, "Library")
     check_page(colleague, "library", "0 of 200")
+    assert not colleague.get_by_text("no published result").count()
     click_link(colleague, "Patients by condition")
     colleague.get_by_label("SQL").fill(COUNT)
     click_button(colleague, "Query")

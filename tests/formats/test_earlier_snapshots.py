@@ -5,11 +5,14 @@ import tarfile
 import pytest
 
 from riverbend.deploy.local.cluster import LocalCluster
+from tests.cli import conftest as cli_fixtures
 from tests.cli.concurrent_imports import import_before_publication
 from tests.console.studies import submit_study
+from tests.data.samples import format_csv, generate_records
 from tests.formats import fixture
 from tests.formats.test_stored_releases import ARCHIVE_DIRECTORY, replace_addresses
 
+cli = cli_fixtures.cli
 DATASET, DATA_OWNER = "hospital-01/visits", "hospital-01-owner-1"
 
 
@@ -50,6 +53,18 @@ def test_only_a_snapshot_before_0_3_needs_confirmation(tmp_path, version, needs_
         cluster.start_cluster()
         assert sum(row["visit_count"] for row in execute_run().rows) == fixture.ROW_COUNT
         assert "dataset confirm" not in str(operator.get_group_status())
+
+
+def test_a_new_import_does_not_silently_keep_the_schema_of_0_1(cli, tmp_path):
+    cluster = extract_cluster("0.1.0", tmp_path)
+    records = [record | {"diagnosis_code": "E119"} for record in generate_records(10)]
+    (path := tmp_path / "rows.csv").write_text(format_csv(records))
+    options = "--allow-shrink", "--profile", cluster.get_profile_path("hospital-01-operator")
+    with cluster.run(), cluster.connect("hospital-01-operator") as operator:
+        assert "--schema visits" in cli.read_error(3, "dataset", "import", path, *options)
+        # The operator's declaration that the files were read correctly covers their codes.
+        assert operator.confirm_dataset(DATASET)
+        assert cli.read_json("dataset", "import", path, *options)["row_count"] == 10
 
 
 def test_a_confirmation_does_not_undo_a_concurrent_import(tmp_path):

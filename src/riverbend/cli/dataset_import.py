@@ -21,11 +21,12 @@ from riverbend.cli.output import OutputFormat, print_note, print_record, print_t
 from riverbend.client.synchronous import Client
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.request_file import check_dataset_name
-from riverbend.model.schema import SCHEMA_DIRECTORY, Schema, load_schema
+from riverbend.model.schema import SCHEMA_DIRECTORY, ImportRules, Schema, load_schema
 from riverbend.model.tie_order import keep_tie_order
 from riverbend.protocol.documents import get_owner
 from riverbend.protocol.owner_calls import DatasetSchema, GetDatasetSchema
 from riverbend.protocol.schema import load_default_schema
+from riverbend.protocol.snapshot_calls import GetPublication
 from riverbend.system.configuration import HUB_GROUP
 from riverbend.system.errors import (
     InvalidRequestError,
@@ -158,6 +159,8 @@ def import_dataset(
         else:
             dataset, schema = _find_current_dataset(client, dataset)
             schema = schema.declared_schema or schema
+            if client and dataset and _is_hospital_operator(client):
+                _refuse_first_default_schema(client, dataset, schema)
         threshold_secret = b""
         if client and not dry_run:
             dataset = _check_target(client, dataset or f"{client.group}/{schema.table}")
@@ -251,6 +254,23 @@ def _list_current_schemas(client: Client, name: str | None) -> dict[str, Schema]
                 )
             schemas[dataset_name] = current.schema
     return schemas
+
+
+def _refuse_first_default_schema(client: Client, dataset: str, schema: Schema) -> None:
+    """The default schema of release 0.1 lacks a pattern, and so repeats its misreading."""
+    first_columns = [
+        msgspec.structs.replace(column, pattern="", import_rules=ImportRules())
+        for column in load_default_schema().columns
+        if column.pattern
+    ]
+    if not any(column in first_columns for column in schema.columns):
+        return
+    publication = client.run_coroutine(client.asynchronous.call_hospital(GetPublication(dataset)))
+    if publication and publication.needs_confirmation:
+        raise InvalidRequestError(
+            f"diagnosis_code of {dataset} has no pattern, as in Riverbend 0.1, so E119 would not "
+            "be read as E11.9; pass --schema visits once, or --schema with your own file"
+        )
 
 
 def _is_shipped_schema(schema_name: str) -> bool:

@@ -63,16 +63,20 @@ class LibraryClient(ResearcherClient):
         sources = build_library(schema, found)
         return models.ModelList([await self.submit_request(source) for source in sources])
 
-    async def list_library(self, *, allow_omissions: bool = False) -> list[models.RequestSummary]:
+    async def list_library(
+        self, *, allow_omissions: bool = False, _includes_catalogs: bool = False
+    ) -> list[models.RequestSummary]:
         """Return the integrated requests with collaborators = "all", newest first.
 
-        allow_omissions is as in list_requests.
+        allow_omissions is as in list_requests. _includes_catalogs adds the integrated catalogs.
         """
         library: list[models.RequestSummary] = models.ModelList()
         before = None
         while page := await self.list_requests(
             state="integrated", before=before, limit=MAX_PAGE_SIZE, allow_omissions=allow_omissions
         ):
-            library += (item for item in page if item.is_library)
+            library += (
+                item for item in page if item.is_library or (_includes_catalogs and item.is_catalog)
+            )
             before = page[-1].id
         return library

@@ -21,13 +21,17 @@ async def show_library(request: web.Request) -> web.Response:
     notice = await page.find_omission_notice()
     catalogs, summaries = await asyncio.gather(
         page.client.list_catalogs(allow_omissions=bool(notice)),
-        page.client.list_library(allow_omissions=bool(notice)),
+        page.client.list_library(allow_omissions=bool(notice), _includes_catalogs=True),
     )
+    published_ids = {item.id for item in catalogs}
     return page.render_template(
         "library",
         notice=notice,
         catalogs=catalogs,
-        summaries=summaries,
+        unpublished=[
+            item for item in summaries if item.is_catalog and item.id not in published_ids
+        ],
+        summaries=[item for item in summaries if item.is_library],
         expired_ids=await find_expired_ids(page, summaries),
         schemas=LIBRARY_SCHEMAS,
     )
