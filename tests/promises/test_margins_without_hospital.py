@@ -2,7 +2,12 @@
 
 import asyncio
 
+import pytest
+from msgspec.structs import replace
+
+from riverbend import ConflictError, UnavailableError
 from riverbend.client.asynchronous import AsyncClient
+from riverbend.protocol.documents import compute_run_id
 from tests.promises import test_wasted_charges as fixtures
 from tests.promises.test_wasted_charges import DATASETS, approve_request
 
@@ -28,6 +33,48 @@ def test_removed_hospital_counts_in_no_quote(cluster, rika):
             admin.set_hospital_removed("hospital-01", False)
     assert rika.quote_margin(request.id, 50).epsilon == before.run.epsilon
     assert execute_run("removed").rows == removed.rows
+
+
+def test_ended_margin_needs_no_absent_hospital(cluster, rika, monkeypatch):
+    request, send_run = approve_request(cluster, rika, epsilon="0.01"), AsyncClient._send_run
+    keys = []
+
+    async def send_run_after_reboot(self, run, started_at, is_key_new, *arguments, **options):
+        keys.append(run.idempotency_key)
+        if not is_key_new:
+            raise UnavailableError("hospital-02 may hold a result for this idempotency_key")
+        return await send_run(self, run, started_at, is_key_new, *arguments, **options)
+
+    monkeypatch.setattr(AsyncClient, "_send_run", send_run_after_reboot)
+    result = rika.execute_run(request.id, relative_margin=0.001)
+    assert not result.accuracy.is_met and keys[-1].startswith("last-step-")
+
+
+def test_refinement_that_a_restore_has_interrupted_asks_for_its_resumption(
+    cluster, rika, monkeypatch
+):
+    count = rika.execute_run(approve_request(cluster, rika).id).rows[0]["n"]
+    request, get_run = approve_request(cluster, rika), AsyncClient.get_run
+    target = 2 * rika.quote_margin(request.id, 1).best_margins["n"] / count
+    probe_id, wait_for_result = compute_run_id("rika", request.id, "a"), AsyncClient.wait_for_result
+
+    async def get_interrupted_run(self, run_id):
+        run = await get_run(self, run_id)
+        return run if run_id == probe_id else replace(run, state="interrupted")
+
+    async def interrupt_refinement(self, run_id, **options):
+        if run_id != probe_id:
+            raise ConflictError("continue it with resume_run")
+        return await wait_for_result(self, run_id, **options)
+
+    options = {"relative_margin": target, "idempotency_key": "a"}
+    with monkeypatch.context() as patch:
+        patch.setattr(AsyncClient, "get_run", get_interrupted_run)
+        patch.setattr(AsyncClient, "wait_for_result", interrupt_refinement)
+        for _ in range(2):
+            with pytest.raises(ConflictError, match=r"resume_run.*idempotency_key='a'"):
+                rika.execute_run(request.id, **options)
+    assert rika.execute_run(request.id, **options).accuracy.run_ids[1:]
 
 
 def test_discarded_refinement_does_not_replace_a_catalog(cluster, rika, monkeypatch):

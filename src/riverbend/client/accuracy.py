@@ -26,6 +26,7 @@ from riverbend.protocol.documents import (
     generate_idempotency_key,
     get_owner,
 )
+from riverbend.protocol.hub_calls import LOST_RESULT_MESSAGE
 from riverbend.protocol.values import count_max_draws
 from riverbend.system.errors import (
     ConflictError,
@@ -197,6 +198,10 @@ class AccuracyClient(ResearcherClient):
                     failure, is_refused = str(error), not isinstance(error, OverloadedError)
                     break
                 if parse_epsilon(step.epsilon) == plan.epsilon:
+                    if step.state == "interrupted" or str(error).startswith(LOST_RESULT_MESSAGE):
+                        # No repetition alone ends these, so they are no UnavailableError.
+                        message = f"{error}. It is a step of the call with idempotency_key={key!r}"
+                        raise ConflictError(message) from None
                     # The step was admitted, and may have been charged.
                     raise UnavailableError(str(error)) from None
                 earlier_epsilons[:] = [parse_epsilon(step.epsilon)]
@@ -212,7 +217,8 @@ class AccuracyClient(ResearcherClient):
                 advise_repetition(f"idempotency_key={key!r}"),
                 contextlib.suppress(ConflictError, InvalidRequestError),
             ):
-                await self.bind_key(end_key, last, last.parameters, last.datasets)
+                # No hospital can hold a result for end_key, so an absent one must not delay this.
+                await self.bind_key(end_key, last, last.parameters, last.datasets, _is_key_new=True)
         # The stored report has the limit of that time.
         is_reported = has_ended and result.accuracy and result.accuracy.targets == targets
         if result.contributors and not is_reported:

@@ -515,17 +515,20 @@ class ResearcherClient(RunSender):
         run: models.Run,
         parameters: Mapping[str, object] | None = None,
         datasets: Sequence[str] | None = None,
+        *,
+        _is_key_new: bool = False,
     ) -> None:
         """Make an unused key name run, which find_earlier_run gave for parameters and datasets.
 
-        The hub stores the binding as a check, which no hospital debits.
+        The hub stores the binding as a check, which no hospital debits. _is_key_new is for a key
+        that can never have named a run with a debit.
         """
         question = self._build_run(
             run.request_id, parameters, datasets, run.epsilon, idempotency_key=idempotency_key
         )
         question = await self._complete_run(question, parameters or {})
         check = replace(question, is_check=run.id, deadline_milliseconds=1)
-        status = await self._send_run(check, time.monotonic(), is_key_new=False)
+        status = await self._send_run(check, time.monotonic(), _is_key_new)
         binding = self._read_binding(check.compute_id(), status)
         if not binding or binding.run_id != run.id:
             raise ConflictError(
