@@ -1,6 +1,6 @@
 # Leads from recorded histories under faults
 
-An independent model tester of the core saw each of these in one recorded history. None has a script or a control, and none has been reproduced or fixed.
+An independent model tester of the core saw each of these in one recorded history. The [first](bugs/interrupted-refinement-never-ends.md) and the [second](bugs/false-nothing-was-charged.md) were later reproduced and fixed. The others have no script or control.
 
 | Observation | What is known |
 |---|---|

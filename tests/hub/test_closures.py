@@ -333,3 +333,24 @@ def test_a_waiting_read_names_a_closure_that_was_returned_after_its_run_ended(ne
     network.pass_deadline()
     network.return_result(first)
     assert network.read_run(run, wait=True).other_generations == [first.generation]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that read passes no read barrier")
+def test_a_waiting_read_at_a_lagging_replica_names_a_returned_closure(network):
+    run = network.start_run()
+    network.pass_deadline()
+    first = network.read_run(run)
+    network.restore("before the run")
+    network.sync("ab")
+    network.submit_run(run)
+    network.pass_deadline()
+    # The gateway gets the effects of the return only with the next read barrier.
+    replica = network.hub.replica
+    on_applied, replica.on_applied = replica.on_applied, lambda: None
+    network.return_result(first)
+
+    async def apply_commands():
+        on_applied()
+
+    replica.read_barrier = apply_commands
+    assert network.read_run(run, wait=True).other_generations == [first.generation]

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from riverbend import ConflictError, InvalidRequestError
+from riverbend import ConflictError, InvalidRequestError, UnavailableError
 from riverbend.client.submissions import RunSubmitter
 from riverbend.protocol import hub_calls
 from riverbend.protocol.budgets import BudgetStatus, Policy
@@ -74,6 +74,15 @@ def test_a_clients_own_refusal_holds_for_an_earlier_call(network):
     assert network.call(refusal)
     check_copy_is_stale(network, hub_calls.SubmitRun(network.sign_run()))
     assert network.call(refusal) is None
+
+
+def test_a_key_is_not_refused_while_an_absent_hospital_may_hold_its_run(network):
+    network.reboot()
+    network.sync("bc")
+    refusal = hub_calls.RefuseAttempts(network.request_id, "key", owners=("a", "b"))
+    with pytest.raises(UnavailableError, match="may hold a result for this idempotency_key"):
+        network.call(refusal)
+    assert network.call(replace(refusal, owners=("b",)))
 
 
 def integrate_gaussian_request(network):

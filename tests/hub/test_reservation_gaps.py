@@ -1,6 +1,6 @@
 """A fit between two rounds keeps its budget across faults, and against later plain runs."""
 
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 
 import pytest
 from msgspec.structs import replace
@@ -204,6 +204,20 @@ def test_charged_runs_that_allow_reuse_together_take_nothing_from_a_fit(network)
     start_reusing_run(network, other_id, "first", 10)
     with pytest.raises(ConflictError, match="an earlier fit"):
         start_reusing_run(network, other_id, "second", 10)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is in no hospital's inbox")
+def test_interrupted_plain_run_is_ordered_against_a_later_fit(network):
+    run, commands = network.start_run(), network.hub.replica.commands
+    network.reboot()
+    network.hub.replica.commands[:0] = commands
+    network.sync("ab")
+    rounds = dict(integrate_model(network))
+    call = ReserveDebits(network.request_id, rounds, DATASETS, spare_epsilons=EpsilonTotals(1, 1))
+    is_counted = bool(network.call(call).open_debits)
+    with suppress(ConflictError):
+        network.resume_run(run)
+    assert is_counted or network.read_run(run).state == "interrupted"
 
 
 def test_interrupted_run_keeps_its_rank_until_its_resumption_ends(network):

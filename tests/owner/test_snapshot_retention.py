@@ -83,6 +83,13 @@ def test_a_replaced_snapshot_is_deleted_once_its_successor_is_installed(harness)
     assert harness.run_pass(1600) == {harness.current_id, harness.unpublished_id}
 
 
+def test_a_replaced_snapshot_does_not_wait_for_an_abandoned_publication(harness):
+    governance = harness.owner.state.governance
+    assert harness.replaced_id in harness.run_pass(5000)
+    governance.abandoned_ids = {entry.publication_id: 1 for entry in governance.datasets.values()}
+    assert harness.run_pass(5000) == {harness.current_id, harness.unpublished_id}
+
+
 def test_a_file_time_in_the_future_delays_no_deletion(harness, tmp_path):
     os.utime(tmp_path / harness.replaced_id, (time.time() + 86_400,) * 2)
     harness.install_snapshot(harness.current_id)

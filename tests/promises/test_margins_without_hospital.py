@@ -5,9 +5,10 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from riverbend import ConflictError, UnavailableError
+from riverbend import ConflictError, InvalidRequestError, UnavailableError
 from riverbend.client.asynchronous import AsyncClient
 from riverbend.protocol.documents import compute_run_id
+from riverbend.protocol.hub_calls import STALE_ATTEMPT_MESSAGE, RefuseAttempts, SubmitRun
 from tests.promises import test_wasted_charges as fixtures
 from tests.promises.test_wasted_charges import DATASETS, approve_request
 
@@ -75,6 +76,38 @@ def test_refinement_that_a_restore_has_interrupted_asks_for_its_resumption(
             with pytest.raises(ConflictError, match=r"resume_run.*idempotency_key='a'"):
                 rika.execute_run(request.id, **options)
     assert rika.execute_run(request.id, **options).accuracy.run_ids[1:]
+
+
+@pytest.mark.parametrize("is_admitted", [False, True])
+def test_refusal_of_a_margin_holds_for_the_probe_of_an_earlier_call(
+    cluster, rika, monkeypatch, is_admitted
+):
+    request, call_hub = approve_request(cluster, rika, max_runs=2), AsyncClient.call_hub
+    submissions, refusals = [], []
+
+    async def delay_first_submission(self, call, *arguments, **options):
+        if isinstance(call, SubmitRun) and not submissions:
+            submissions.append(call)
+            raise UnavailableError("injected timeout")
+        if isinstance(call, RefuseAttempts):
+            refusals.append(call)
+            if is_admitted:
+                await call_hub(self, submissions[0])
+        return await call_hub(self, call, *arguments, **options)
+
+    monkeypatch.setattr(AsyncClient, "call_hub", delay_first_submission)
+    options = {"relative_margin": 0.5, "idempotency_key": "a"}
+    with pytest.raises(UnavailableError, match="injected"):
+        rika.execute_run(request.id, **options)
+    rika.execute_run(request.id)
+    if is_admitted:
+        assert rika.execute_run(request.id, **options).contributors
+    else:
+        with pytest.raises(InvalidRequestError, match="Nothing was charged"):
+            rika.execute_run(request.id, **options)
+        with pytest.raises(ConflictError, match=STALE_ATTEMPT_MESSAGE):
+            rika.run_coroutine(rika.asynchronous.call_hub(submissions[0]))
+    assert refusals[0].owners == tuple(cluster.hospitals)
 
 
 def test_discarded_refinement_does_not_replace_a_catalog(cluster, rika, monkeypatch):

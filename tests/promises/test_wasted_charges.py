@@ -264,6 +264,14 @@ def test_continued_fit_leaves_out_a_hospital_before_it_pays_in_vain(cluster, rik
     assert rika.fit_model(request.id, fit_id=fit.id).to_dict() == fit.to_dict()
 
 
+def test_refusal_of_a_continued_fit_names_its_paid_rounds(cluster, rika, owner):
+    request = approve_request(cluster, rika, **LOGISTIC)
+    interrupt_fit(rika, request, 1, datasets=DATASETS[:1], fit_id="a")
+    set_request_cap(owner, rika, "0.6")
+    with pytest.raises(ConflictError, match=r"before round 2 stay charged.*fit_id='a'"):
+        rika.fit_model(request.id, datasets=DATASETS[:1])
+
+
 def test_concurrent_margins_with_one_key_return_the_same_refinement(cluster, rika, owner):
     request = approve_request(cluster, rika)
     set_request_cap(owner, rika, "1")
@@ -703,6 +711,51 @@ def test_fit_counts_a_run_that_was_admitted_during_its_check(
     finally:
         owner.set_policy(DATASETS[0], researcher_cap="default")
     assert get_charge(owner, request) == 0
+
+
+def test_spare_epsilon_of_a_fit_counts_a_run_that_was_admitted_during_its_check(
+    cluster, rika, owner, monkeypatch
+):
+    request = approve_request(cluster, rika, **LOGISTIC)
+    other = approve_request(cluster, rika, sql=f"{COUNT_SQL} WHERE age > 19", shared=True)
+    cap = owner.get_spending(DATASETS[0]).by_researcher.get("rika", 0) + Decimal("1.6")
+    owner.set_policy(DATASETS[0], researcher_cap=cap)
+    wait_until(lambda: rika.list_datasets(DATASETS[:1])[0].budget.researcher_cap == cap)
+    wait_for_earlier_runs, runs, calls = AsyncClient._wait_for_earlier_runs, [], []
+    call_hub = AsyncClient.call_hub
+
+    async def submit_run_after_wait(client, *arguments):
+        outcome = await wait_for_earlier_runs(client, *arguments)
+        if not runs:
+            runs.append(await client.submit_run(other.id, epsilon="0.3", reuse=True))
+            await client.wait_for_result(runs[0].id)
+        return outcome
+
+    async def record_reservation(client, call, *arguments, **options):
+        calls.extend([call] if isinstance(call, ReserveDebits) else [])
+        return await call_hub(client, call, *arguments, **options)
+
+    monkeypatch.setattr(AsyncClient, "_wait_for_earlier_runs", submit_run_after_wait)
+    monkeypatch.setattr(AsyncClient, "call_hub", record_reservation)
+    try:
+        assert not rika.fit_model(request.id, fit_id="a").excluded
+    finally:
+        owner.set_policy(DATASETS[0], researcher_cap="default")
+    assert 0 < calls[-1].spare_epsilons.same_researcher <= parse_epsilon("0.3")
+
+
+def test_retry_of_a_new_fit_has_a_new_key(cluster, rika, monkeypatch):
+    request, send_run = approve_request(cluster, rika, **LOGISTIC), AsyncClient._send_run
+
+    async def send_run_after_reboot(client, run, started_at, is_key_new, *arguments, **options):
+        if not is_key_new:
+            raise UnavailableError("hospital-02 may hold a result for this idempotency_key")
+        if run.idempotency_key.endswith("/2"):
+            run = replace(run, deadline_milliseconds=1)
+        return await send_run(client, run, started_at, is_key_new, *arguments, **options)
+
+    monkeypatch.setattr(AsyncClient, "_send_run", send_run_after_reboot)
+    assert rika.fit_model(request.id).retry_run_ids
 
 
 def test_fit_checks_its_rounds_again_once_its_lease_has_ended(cluster, rika, owner, monkeypatch):

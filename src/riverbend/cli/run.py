@@ -199,7 +199,11 @@ def _check_retry(
     runs = client.list_runs(request_id=request_id, allow_omissions=True)
     draft = client.get_request(request_id).document.draft
     remedy = "pass --reuse in place of --retry-excluded to pay for a new run"
-    refuse_unequal_retry(runs, draft, parameters, datasets, remedy)
+    try:
+        refuse_unequal_retry(runs, draft, parameters, datasets, remedy)
+    except InvalidRequestError:
+        if not idempotency_key or client.refuse_attempts(request_id, idempotency_key, datasets):
+            raise
 
 
 def _print_started_run(

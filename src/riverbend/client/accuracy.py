@@ -136,7 +136,14 @@ class AccuracyClient(ResearcherClient):
             limits = filter(None, limit.by_owner.values())
             affordable_epsilon = min(limits, default=request.document.draft.epsilon)
         if not earlier_epsilons:
-            _check_first_step(request, affordable_epsilon, limit.source)
+            try:
+                _check_first_step(request, affordable_epsilon, limit.source)
+            except (ConflictError, InvalidRequestError):
+                if is_key_new or await self.refuse_attempts(request.id, key, datasets):
+                    raise
+                # An earlier call's probe has been admitted since the lookup.
+                arguments = request, datasets, relative_margin, reuse, key, is_key_new
+                return await self._refine_run(execute_step, *arguments)
         affordable_epsilon = max([affordable_epsilon, *earlier_epsilons])
         dataset_count = len(request.document.draft.datasets if datasets is None else datasets)
         # A result at its size limit has no room for a stored draw beside the new one.

@@ -254,7 +254,12 @@ class RunPricing:
             decline.reason if decline else "",
         )
 
-    def build_refusal(self, declines: Sequence[Decline], dataset_count: int) -> ConflictError:
+    def build_refusal(
+        self,
+        declines: Sequence[Decline],
+        dataset_count: int,
+        cost_statement: str = "Nothing was charged",
+    ) -> ConflictError:
         """Return the error for a run or a fit of dataset_count datasets that some would decline."""
         budget, reason, epsilon = min(declines, key=lambda item: self.find_max_epsilon(item.budget))
         is_fit, amounts, remedies = bool(self.request.draft.statistic.model), "", []
@@ -271,6 +276,6 @@ class RunPricing:
         remedy = ", or ".join(remedies)
         return ConflictError(
             f"{budget.dataset} would decline {'a round of the fit' if is_fit else 'the run'} as "
-            f"{reason}{amounts}. Nothing was charged"
+            f"{reason}{amounts}. {cost_statement}"
             + (f". {remedy[0].upper()}{remedy[1:]}" if remedy else "")
         )

@@ -136,7 +136,8 @@ class FittingClient(ResearcherClient):
                         on_progress(number, question.round_count)
                     # A fit that the user has received keeps its contributors.
                     is_open = bool(reservation.lease) or was_open or number < question.round_count
-                    if retry := await self._retry_round(step, result, deadline_seconds, is_open):
+                    retry_arguments = step, result, deadline_seconds, is_open, _is_id_new
+                    if retry := await self._retry_round(*retry_arguments):
                         results.append(await self.wait_for_result(retry.id))
                     owners = list_common_contributors(results)
                     if not (names := [name for name in names if get_owner(name) in owners]):
@@ -316,7 +317,12 @@ class FittingClient(ResearcherClient):
         return bool(record and record.partials)
 
     async def _retry_round(
-        self, question: _Question, result: Result, deadline_seconds: float, may_start: bool
+        self,
+        question: _Question,
+        result: Result,
+        deadline_seconds: float,
+        may_start: bool,
+        is_id_new: bool,
     ) -> models.Run | None:
         """Return the second run of a round, for the hospitals that have missed the first."""
         if not (datasets := list_missed_datasets(result)):
@@ -331,7 +337,7 @@ class FittingClient(ResearcherClient):
             return None
         key = format_round_key(fit_id, number, is_retry=True)
         arguments = parameters, datasets, result.run.epsilon, deadline_seconds, key
-        return await self.submit_run(request_id, *arguments, reuse=False)
+        return await self.submit_run(request_id, *arguments, reuse=False, _is_key_new=is_id_new)
 
     async def _resume_round(self, question: _Question, is_retry: bool = False) -> models.Run | None:
         """Return the round that question names, if it exists. It keeps its signed coefficients."""
@@ -388,7 +394,14 @@ class FittingClient(ResearcherClient):
             declines = await self._list_declines(run, epsilons, budgets, is_id_new)
             payers = sorted(set(datasets) - {item.budget.dataset for item in declines})
             if declines and not (results and payers):
-                raise (await self._load_pricing(request_id)).build_refusal(declines, len(datasets))
+                pricing = await self._load_pricing(request_id)
+                if not results:
+                    raise pricing.build_refusal(declines, len(datasets))
+                statement = (
+                    f"The rounds before round {round_number} stay charged. Once the limit allows "
+                    f"the others, fit_id={parameters[FIT_ID]!r} continues the fit"
+                )
+                raise pricing.build_refusal(declines, len(datasets), statement)
             # A refusal would now waste what the other hospitals have paid.
             arguments = arguments[0], payers, *arguments[2:]
         return await self.submit_run(request_id, *arguments, reuse=False, _is_key_new=is_id_new)

@@ -603,6 +603,18 @@ class ResearcherClient(RunSender):
                 return True
         return False
 
+    async def refuse_attempts(
+        self, request_id: str, idempotency_key: str, datasets: Sequence[str] | None
+    ) -> bool:
+        """Make a refusal hold for the earlier submissions of a key, unless one was admitted.
+
+        Return False in that case.
+        """
+        if datasets is None:
+            datasets = (await self.get_request_document(request_id)).draft.datasets
+        run = self._build_run(request_id, None, datasets, None, idempotency_key=idempotency_key)
+        return not await self._is_run_admitted(run)
+
     async def find_earlier_run(
         self,
         request_id: str,

@@ -167,8 +167,13 @@ class RunReader(BaseClient):
         return await self._show_run(run_id, status)
 
     async def _find_keyed_run(self, request_id: str, key: str) -> models.Run | None:
+        run_id = compute_run_id(self.name, request_id, key)
         with contextlib.suppress(NotFoundError):
-            return await self.get_run(compute_run_id(self.name, request_id, key))
+            if not self._store.load_record(run_id):
+                # Both calls raise NotFoundError for an unknown run_id. After a loss, a read first
+                # waits for every absent hospital, and a list only for those of the request.
+                await self.call_hub(hub_calls.ListRuns(request_id, None, before=run_id, limit=1))
+            return await self.get_run(run_id)
         return None
 
     async def resume_run(self, run_id: str) -> models.Run:

@@ -118,6 +118,17 @@ def compute_spare_epsilon(
     return max(spare_epsilon, 1)
 
 
+def _compute_spare_totals(
+    pricing: RunPricing, reservation: Reservation, epsilons: Sequence[int]
+) -> EpsilonTotals:
+    return EpsilonTotals(
+        total=compute_spare_epsilon(pricing, reservation, epsilons, is_same_researcher=False),
+        same_researcher=compute_spare_epsilon(
+            pricing, reservation, epsilons, is_same_researcher=True
+        ),
+    )
+
+
 def needs_reservation(error: RiverbendError) -> bool:
     """Tell whether the hub admits the refused run only after a check against the earlier ones."""
     return str(error) == NEEDS_RESERVATION_MESSAGE
@@ -164,7 +175,8 @@ class RunSender(RunReader):
         """After False, the hub admits no earlier submission of run, so a refusal is final."""
         if self._store.load_record(run.compute_id()):
             return True
-        refusal = hub_calls.RefuseAttempts(run.request_id, run.idempotency_key)
+        owners = tuple(map(documents.get_owner, run.datasets))
+        refusal = hub_calls.RefuseAttempts(run.request_id, run.idempotency_key, owners=owners)
         return await self.call_hub(refusal) is None
 
     async def _send_plain_run(
@@ -226,19 +238,17 @@ class RunSender(RunReader):
         )
         lease.call = replace(lease.call, rank=reservation.rank, silent_owners=silent_owners)
         if FIT_ROUND in run.parameters:
-            pricing, epsilons = (
-                await self._load_pricing(run.request_id),
-                lease.call.epsilons.values(),
-            )
-            amounts = [
-                compute_spare_epsilon(pricing, reservation, list(epsilons), is_same_researcher)
-                for is_same_researcher in (False, True)
-            ]
-            lease.call = replace(lease.call, spare_epsilons=EpsilonTotals(*amounts))
+            pricing = await self._load_pricing(run.request_id)
+            epsilons = list(lease.call.epsilons.values())
+            spare_epsilons = _compute_spare_totals(pricing, reservation, epsilons)
+            lease.call = replace(lease.call, spare_epsilons=spare_epsilons)
             # Only this reply counts the runs that allow reuse and were admitted during the check.
             reservation = lease.reservation = await self.call_hub(lease.call)
-            names = list_contested_datasets(pricing, reservation, list(epsilons))
-            if may_repeat and set(map(documents.get_owner, names)).difference(silent_owners):
+            names = list_contested_datasets(pricing, reservation, epsilons)
+            if may_repeat and (
+                set(map(documents.get_owner, names)).difference(silent_owners)
+                or _compute_spare_totals(pricing, reservation, epsilons) != spare_epsilons
+            ):
                 return await self._check_lease(run, lease, may_repeat=False)
         elif silent_owners:
             await self.call_hub(lease.call)

@@ -105,6 +105,7 @@ class Client:
     find_earlier_run = _wrap_method(AsyncClient.find_earlier_run)
     is_key_used = _wrap_method(AsyncClient.is_key_used)
     bind_key = _wrap_method(AsyncClient.bind_key)
+    refuse_attempts = _wrap_method(AsyncClient.refuse_attempts)
     list_runs = _wrap_method(AsyncClient.list_runs)
     resume_run = _wrap_method(AsyncClient.resume_run)
     get_run = _wrap_method(AsyncClient.get_run)

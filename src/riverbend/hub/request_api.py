@@ -144,7 +144,8 @@ class RequestApi:
     async def _refuse_attempts(self, caller: Identity, call: hub_calls.RefuseAttempts) -> object:
         await self._find_request(caller, call.request_id)
         run_id = compute_run_id(caller.name, call.request_id, call.idempotency_key)
-        return await self._commit_command(commands.RefuseRunAttempts(run_id, call.next_number))
+        command = commands.RefuseRunAttempts(run_id, call.next_number, call.owners)
+        return await self._commit_command(command)
 
     async def _get_request_document(
         self, caller: Identity, call: hub_calls.GetRequestDocument

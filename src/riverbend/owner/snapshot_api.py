@@ -104,11 +104,17 @@ class SnapshotApi:
         self._replacement_times = times
         current_ids = {entry.snapshot_id for entry in governance.datasets.values()}
         is_current = self._replica.is_active and self._state.ledger.is_confirmed
-        if not is_current or not all(map(self._is_stored_safely, current_ids)):
+        unsafe_ids = {
+            entry.publication_id
+            for entry in governance.datasets.values()
+            if not self._is_stored_safely(entry.snapshot_id)
+        }
+        # The rows of an abandoned publication never return, so no deletion waits for them.
+        if not is_current or not unsafe_ids.issubset(governance.abandoned_ids):
             return {}
         delays = {key: RETENTION_SECONDS - min(now - times[key], get_age(key)) for key in times}
         # Otherwise one of them may hold the rows of a publication that a restore has lost.
-        if not any(map(governance.needs_import, governance.list_dataset_names())):
+        if not (unsafe_ids or any(map(governance.needs_import, governance.list_dataset_names()))):
             for key in stored_ids - current_ids - replaced_ids:
                 delays[key] = PUBLICATION_TIMEOUT_SECONDS + RETENTION_SECONDS - get_age(key)
         return delays

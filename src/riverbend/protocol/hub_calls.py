@@ -265,6 +265,8 @@ class RefuseAttempts(Call[Attempt | None], frozen=True):
     idempotency_key: Name
     # The attempts below this number are refused. With None, all attempts so far are.
     next_number: Annotated[int, msgspec.Meta(ge=0, le=2**32)] | None = None
+    # The call fails, as a submission would, while one of these may hold a run that the hub lacks.
+    owners: Annotated[tuple[Name, ...], msgspec.Meta(max_length=1000)] = ()
 
 
 class SubmitRun(Call[RunStatus], frozen=True):

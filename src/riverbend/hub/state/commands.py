@@ -243,6 +243,7 @@ class RefuseRunAttempts(Command, frozen=True):
 
     run_id: Name
     next_number: Count | None = None
+    owners: tuple[Name, ...] = ()
 
 
 class StartWithdrawal(Command, frozen=True):

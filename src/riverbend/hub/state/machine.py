@@ -278,6 +278,8 @@ class HubState:
     def _refuse_attempts(self, command: commands.RefuseRunAttempts) -> Attempt | None:
         if self.runs.find_entry(command.run_id):
             return None
+        if error := self.generations.find_unknown_key_error(command.owners):
+            raise error
         generation = self.generations.current
         return self.attempts.refuse_attempts(command.run_id, generation, command.next_number)
 

@@ -256,8 +256,7 @@ class Generations:
         """Return an error if a hospital may have answered an unknown run's key before."""
         if admission.is_key_new:
             return None
-        advice = "for this idempotency_key; if the run is new, submit it without a key"
-        error = self._find_result_error(admission.owners, advice)
+        error = self.find_unknown_key_error(admission.owners)
         if error or not admission.was_admitted:
             return error
         names = self._owners.list_later_losses(admission.loss_digest).intersection(admission.owners)
@@ -267,6 +266,11 @@ class Generations:
                 "charged now, and a new run needs another key"
             )
         return None
+
+    def find_unknown_key_error(self, owners: Iterable[str]) -> UnavailableError | None:
+        """Return an error if one of owners is absent, and may hold a run that the hub lacks."""
+        advice = "for this idempotency_key; if the run is new, submit it without a key"
+        return self._find_result_error(owners, advice)
 
     def find_resumption_error(self, run: Run) -> UnavailableError | None:
         """Return an error if an absent hospital may hold a closure of an interrupted run."""

@@ -1,0 +1,14 @@
+# Three refusals said "Nothing was charged" of a call that was charged
+
+**Found by** an independent model tester of the core.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A relative margin timed out, and its repetition was refused for `max_runs`. The first probe arrived 23 s later, and was admitted and charged. | The refusals before a probe depend on changing state, but were not [committed under the run's id](refused-run-admitted-by-delayed-copy.md). Nor was that of `--retry-excluded`. | Both commit the refusal if the caller gave the key. If the earlier run has been admitted by then, the call continues with it. |
+| After a restore of the hub, the repetition of a paid margin was refused by the backup's cap of an absent hospital. | The hub confirmed that it had no such run, although that hospital held it. | The refusal names the run's hospitals, and fails with `UnavailableError` while one of them may hold the key, as a submission does. |
+| The continuation of a fit that had paid 0.2 was refused with only "Nothing was charged". | It shared the message of a first round. | It names the paid rounds and the `fit_id` that continues them. |
+
+**Cost.** Such a refusal of a keyed call takes one commit. `RefuseAttempts` and its log command have one more field.
+
+**Tests.** `test_refusal_of_a_margin_holds_for_the_probe_of_an_earlier_call` in `tests/promises/test_margins_without_hospital.py`, `test_a_key_is_not_refused_while_an_absent_hospital_may_hold_its_run` in `tests/hub/test_refused_runs.py`,
+and `test_refusal_of_a_continued_fit_names_its_paid_rounds` in `tests/promises/test_wasted_charges.py`. The tester's three scripts pass.
