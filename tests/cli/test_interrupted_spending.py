@@ -6,6 +6,7 @@ import shlex
 from decimal import Decimal
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 import riverbend
 from riverbend.cli import model as model_command
@@ -178,6 +179,15 @@ def test_order_of_the_run_list_does_not_reopen_a_fit(cluster, rika, monkeypatch)
     monkeypatch.setattr(BaseClient, "call_hub", reverse_runs)
     with cluster.connect("rika") as restarted_client:
         assert restarted_client.fit_model(request.id).id != first_fit.id
+
+
+def test_fit_of_a_replaced_partial_key_is_not_continued(cluster, rika):
+    request = approve_request(cluster, **LOGISTIC)
+    interrupt_fit(rika, request, 1, fit_id="earlier")
+    assert rika.choose_fit_id(request.id) == ("earlier", False)
+    with cluster.connect("rika") as client:
+        client.asynchronous._partial_key = X25519PrivateKey.generate()
+        assert client.choose_fit_id(request.id)[1]
 
 
 def test_undelivered_fit_of_replaced_rows_is_not_returned(cluster, rika, tmp_path):

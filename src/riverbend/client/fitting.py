@@ -272,7 +272,8 @@ class FittingClient(ResearcherClient):
         async for row in self._iterate_runs(question.request_id, None, sys.maxsize, True):
             run = decode(row.run, RunDocument)
             fit_id, number = str(run.parameters[FIT_ID]), get_round_number(run.parameters)
-            if number == 1 and question.is_asked_by(run):
+            # This profile cannot open the partials of a fit from before a replacement of its keys.
+            if number == 1 and question.is_asked_by(run) and self._has_run_key(run):
                 start_times[fit_id] = row.admitted_at
             # A round has failed only if its retry has failed too.
             last_number, last_row = last_rounds.get(fit_id, (0, row))
@@ -311,6 +312,9 @@ class FittingClient(ResearcherClient):
         key = format_round_key(parameters[FIT_ID], get_round_number(parameters), is_retry=True)
         has_missed = bool(list_missed_datasets(result))
         return has_missed and not await self.is_key_used(result.run.request_id, key)
+
+    def _has_run_key(self, run: RunDocument) -> bool:
+        return run.partial_key == self._get_run_key(run).public_key().public_bytes_raw()
 
     def _has_read(self, run_id: str) -> bool:
         record = self._store.load_record(run_id)
