@@ -47,7 +47,7 @@ class Scenario:
         self.report = None
 
     async def set_escrow_allowance(self, dataset, allowance):
-        """With an allowance of 0, also limit the open runs that generate_load adds to dataset."""
+        """With an allowance of 0, also limit the load on dataset after the first overload."""
         if allowance == 0:
             self.workload.max_open_counts[dataset] = _MAX_SERIAL_BACKLOG_COUNT
         client = self.recorder.get_client(self.recorder.get_data_owner(dataset))

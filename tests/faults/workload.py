@@ -75,8 +75,10 @@ class Workload:
         self.author, *self._collaborators = recorder.researchers[:_MAX_RESEARCHER_COUNT]
         self._request_ids, self._authors = [], {}
         self._tasks = set()
-        # While a dataset has this many open runs, generate_load uses the other datasets.
+        # Once the hub has refused a run for overload, generate_load skips each dataset while it has
+        # this many open runs.
         self.max_open_counts = {}
+        self._has_overloaded_hub = False
         # The datasets of each run, from the start of its submission to its refusal or result.
         self._open_runs = {}
 
@@ -153,10 +155,15 @@ class Workload:
             deadline_seconds=deadline_seconds or self.deadline_seconds,
         )
 
+    async def _attempt_submission(self, run, address):
+        operation = await self.recorder.submit_run(run, address)
+        self._has_overloaded_hub |= operation.error == "OverloadedError"
+        return operation
+
     async def submit_run(self, run, address=""):
         """Submit run, and wait for its result in the background if it is admitted."""
         self._open_runs[run.id] = run.datasets
-        operation = await retry_call(functools.partial(self.recorder.submit_run, run), address)
+        operation = await retry_call(functools.partial(self._attempt_submission, run), address)
         if operation.error:
             self._open_runs.pop(run.id, None)
         else:
@@ -203,7 +210,9 @@ class Workload:
         return operation if operation.error else await self.read_result(run)
 
     def _list_available_datasets(self, datasets):
-        """Return the datasets that are below their max_open_counts."""
+        """Return the datasets that max_open_counts does not exclude from the load."""
+        if not self._has_overloaded_hub:
+            return datasets
         full_datasets = {
             dataset
             for dataset, max_count in self.max_open_counts.items()
