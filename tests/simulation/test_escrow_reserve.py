@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import itertools
 
 import pytest
 
@@ -281,3 +282,44 @@ def test_an_allowance_of_zero_gets_only_the_part_of_a_sudden_burst_that_it_can_c
     admitted_ids = [run_id for run_id in run_ids if run_id in scenario.checker.hub.answers]
     assert set(map(scenario.get_answer, admitted_ids)) == {"delivered"}
     assert len(admitted_ids) >= 15
+
+
+@pytest.mark.parametrize("crashes_all_replicas", [False, True])
+def test_an_allowance_of_zero_delivers_its_queue_in_time_after_a_crash(
+    scenario, monkeypatch, crashes_all_replicas
+):
+    """The history of tests/faults/test_owner_crashes.py, with syncs of 10 ms and a busy hub."""
+    run_count, max_seconds_per_run = 60, 0.15
+    set_budget(scenario, run_count)
+    scenario.set_policy(escrow_allowance=0)
+    # The longest batch period, which a real hub reaches with 1,000 open runs and no idle core.
+    monkeypatch.setattr("riverbend.hub.pacing._PERIOD_SECONDS_PER_RUN", 1)
+    simulation, replicas = scenario.simulation, scenario.list_replicas()
+    groups = replicas, scenario.list_replicas("hub")
+    for replica in itertools.chain(*groups):
+        replica.sync_seconds = 0.01
+    simulation.network.partition(*([replica.name for replica in group] for group in groups))
+    run_ids = start_runs(scenario, run_count, deadline_seconds=120)
+    simulation.run_for(3)
+    simulation.network.heal()
+    assert simulation.run_until(lambda: scenario.checker.ledgers.models[OWNER].debits, 10)
+    if crashes_all_replicas:
+        for replica in replicas:
+            replica.lose_power()
+            replica.start()
+    else:
+        scenario.deployment.groups[OWNER].find_leader().crash()
+    simulation.run_for(run_count * max_seconds_per_run)
+    assert set(map(scenario.get_answer, run_ids)) == {"delivered"}
+
+
+@mark_known_issue("admission counts the time of serial debits only under an escrow window of 0")
+def test_an_allowance_of_one_run_gets_only_the_part_of_a_burst_that_it_can_commit(scenario):
+    set_budget(scenario, 1000)
+    delay_reports(scenario, 0.1)
+    scenario.set_policy(escrow_allowance=scenario.workload.epsilon)
+    assert scenario.execute_run() == "delivered"
+    run_ids = start_runs(scenario, 60, deadline_seconds=4)
+    scenario.simulation.run_for(10)
+    admitted_ids = [run_id for run_id in run_ids if run_id in scenario.checker.hub.answers]
+    require_outcome(set(map(scenario.get_answer, admitted_ids)), {"delivered"})

@@ -11,7 +11,14 @@ from riverbend.privacy.pacing import compute_balance
 from riverbend.protocol.hub_calls import ListDatasets
 from tests.simulation.injection import Injection, inject_bug
 from tests.simulation.network_campaign import wait_until
-from tests.simulation.network_scenario import DATASET, OWNER, has_envelope, open_scenario
+from tests.simulation.network_scenario import (
+    DATASET,
+    OWNER,
+    has_envelope,
+    mark_known_issue,
+    open_scenario,
+    require_outcome,
+)
 from tests.simulation.reuse_campaign import compile_code
 
 EPSILON = 10**7
@@ -121,3 +128,18 @@ def test_a_new_day_reaches_the_hubs_balance_and_expires_a_request():
             [status] = scenario.run_task(workload.researchers[0].call_hub(ListDatasets([DATASET])))
             assert compute_balance(status.budget) == day_count * 10**8 - status.budget.spent
             assert scenario.wait_for_answer(submit_run(scenario)) == "expired"
+
+
+@pytest.mark.parametrize(
+    "escrow_allowance",
+    [None, pytest.param(0, marks=mark_known_issue("the hub cannot tell which runs are free"))],
+)
+def test_a_burst_of_free_runs_is_admitted_at_once(scenario, escrow_allowance):
+    scenario.set_policy(escrow_allowance=escrow_allowance)
+    for replica in scenario.list_replicas():
+        replica.sync_seconds = 0.2
+    assert scenario.wait_for_answer(submit_run(scenario)) == "delivered"
+    scenario.simulation.run_for(2)
+    run_ids = [submit_run(scenario, deadline_seconds=3) for _ in range(40)]
+    scenario.simulation.run_for(0.3)
+    require_outcome(sum(run_id in scenario.checker.hub.answers for run_id in run_ids), len(run_ids))

@@ -55,12 +55,16 @@ def move_items(builder: BlobBuilder, logged: _Logged) -> _Logged:
 
 
 def _is_urgent(logged: _Logged) -> bool:
-    """Return whether an owner holds more debits than its escrow window lets it send.
+    """Return whether an owner has more debits, held or queued, than its escrow window lets it send.
 
     The owner's throughput is then bound by the time until this report's reply.
     """
-    budgets = logged.report.budgets if isinstance(logged, LoggedReport) else []
-    return any(item.held > item.policy.get_escrow_window() for item in budgets)
+    if not isinstance(logged, LoggedReport):
+        return False
+    # Under a window of 0, the report with an envelope follows no new debit and has no budgets.
+    return logged.report.load.serial_run_count > 0 or any(
+        item.held > item.policy.get_escrow_window() for item in logged.report.budgets
+    )
 
 
 class ReportApi:
