@@ -112,6 +112,34 @@ def test_linear_model_near_its_noise_has_no_bias(weak_linear_fits):
     assert measure_bias(*weak_linear_fits) < 3
 
 
+@pytest.fixture(scope="module")
+def correlated_term_coverage():
+    """Age has no effect, and a correlation of 0.8 with the marker. Few fits give an estimate."""
+    random = np.random.default_rng(3)
+    age = random.integers(18, 91, 500)
+    marker = (0.8 * (age - 54) / 21 + 0.6 * random.normal(size=500)).clip(-3, 3)
+    event = random.logistic(size=500) < 2 + 1.5 * marker
+    columns, bounds = {"age": age, "marker": marker, "event": event}, {"age": [18, 90]}
+    arguments = "logistic", "event ~ age + marker", columns, 35, 600
+    estimates, expected = repeat_fit(*arguments, bounds=bounds | {"marker": [-3, 3]})
+    assert len(estimates) >= 50
+    return measure_least_coverage(estimates, expected)
+
+
+@pytest.mark.parametrize(
+    "minimum",
+    [
+        0.8,
+        pytest.param(
+            0.95,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are biased"),
+        ),
+    ],
+)
+def test_terms_that_correlate_with_one_near_its_noise(correlated_term_coverage, minimum):
+    assert correlated_term_coverage >= minimum
+
+
 def test_cox_model_of_one_year_in_years(random):
     exposed = random.random(SIZE) < 0.25
     years = np.sqrt(random.exponential(size=SIZE) / (0.08 * 6.0**exposed))

@@ -73,3 +73,15 @@ def test_shown_estimates_have_no_bias(name, deviation_count):
 def test_divisor_far_above_its_threshold_has_the_ordinary_limit():
     limits = [bound_selected_divisor(observed, 4, Z_95) for observed in (9, 11.9, 12, 1000)]
     assert limits == pytest.approx(np.subtract([9, 11.9, 12, 1000], Z_95), abs=0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only many survivors show the point")
+def test_a_survival_point_that_few_small_cohorts_show_is_covered():
+    """Of 60 patients, about 3 are at risk at the last time. It is shown if there are 7."""
+    random, outcomes = np.random.default_rng(0), []
+    while len(outcomes) < 200:
+        events = random.binomial(60, 0.95)
+        counts = np.array([[events, 0], [0, 0], [events, 60 - events], [0, 2.5]])
+        if len(curve := _estimate_curve(_LifeTable(*counts))) == 2:
+            outcomes.append(curve[1].low <= 0.05 <= curve[1].high)
+    assert np.mean(outcomes) >= 0.9

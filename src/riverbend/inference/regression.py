@@ -17,6 +17,7 @@ from riverbend.inference.variances import (
     compute_fieller_factors,
     estimate_dispersion,
     estimate_sampling_covariance,
+    share_factors,
 )
 from riverbend.model.design import TERM_UNITS, CohortSize, CountKind, Design, Sum
 
@@ -112,6 +113,7 @@ def estimate_model(design: Design, rounds: Sequence[Round]) -> ModelEstimate:
     factors = compute_fieller_factors(
         step, np.diag(sampling + noise), uncertainties, np.diag(score_noise)
     )
+    factors = share_factors(factors, inverse)
     noise = (sampling + noise) * np.outer(factors, factors) - sampling
     covariance = transform @ (sampling + noise) @ transform.T
     biases = _list_biases(pooled, transform @ inverse)

@@ -94,3 +94,14 @@ def compute_fieller_factors(
     margins = (shares**2 * np.abs(step) + roots) / (1 - shares**2)
     factors: Array = np.maximum(margins / Z_95 / np.sqrt(variances), 1)
     return factors
+
+
+def share_factors(factors: Array, inverse: Array) -> Array:
+    """Return factors with each one's excess over 1 passed on to the correlated coefficients.
+
+    If noise shortens the step of one, they take up the rest. `inverse` is that of the information.
+    """
+    deviations = np.sqrt(np.diag(inverse))
+    correlations = np.abs(inverse) / np.outer(deviations, deviations)
+    shared: Array = 1 + (correlations * (factors - 1)).max(1)
+    return shared
