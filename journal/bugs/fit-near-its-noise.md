@@ -27,6 +27,26 @@ It was rejected, since it triples the error where it should help, and ruins the 
 noise in the first cohort, and 3.8 in the second. A release near that threshold is about equally typical of both, though one needs twice the slope and the other almost no correction.
 A higher threshold moves the same band to larger cohorts.
 
+## Correlated terms
+
+An independent model tester of estimates fitted `event ~ age + marker` with a correlation of 0.8, for 5,000 patients at epsilon 1. Age has no effect, but its interval covered the pooled fit in 72 to 82% of the fits with an estimate.
+
+**Cause.** Noise shrinks the marker's coefficient, and age takes up the rest. Only the marker's interval was widened, by a median factor of 6.4 against 1.4.
+
+**Fix.** Each term's factor now passes its excess over 1 on to the others, in proportion to their correlation. The table has the coverage in 900 fits of each of two datasets, of which about 150 gave an estimate.
+
+| Rule | Intercept | Age | Width for age |
+|---|--:|--:|--:|
+| Own factor only | 69% and 65% | 75% and 70% | 0.075 |
+| The largest share, which was chosen | 90% and 87% | 92% and 89% | 0.128 |
+| The own factor plus the largest other share | 90% and 87% | 92% and 89% | 0.163 |
+| The largest factor for all terms, in 700 fits of the first | 94% | 95% | 0.186 |
+
+**Cost.** Beside a term near its noise, an uncorrelated one's interval grew from 0.016 to 0.023, since the noised correlation is not 0. Of 400 such fits, 212 gave an estimate in place of 179, and each term covered at least 93%.
+At epsilon 6 the intervals grew by about 1%. The last rule was rejected, since one rare level would widen every other term several times.
+
+**Open.** Such terms still cover about 90%, where only one fit in six gives an estimate. `test_terms_that_correlate_with_one_near_its_noise` has the fix's test and that expected failure.
+
 **Test.** `test_linear_model_whose_information_is_near_its_noise` in `tests/inference/test_model_coverage.py`, and
 `test_level_with_hidden_events_has_an_infinite_limit` in `tests/inference/test_regression.py`.
 `test_linear_model_near_its_noise_has_no_bias` is an expected failure.

@@ -33,4 +33,9 @@ Both were rejected, since they raise the error in every row, and bias the cohort
 No estimate of a rate is unbiased for all sizes. As the true divisor goes to 0 with a fixed number of events, the true rate grows without limit. The distribution of the release changes by at most a bounded factor
 meanwhile, since the noise is Laplace. So the mean of any shown estimate stays bounded, or is infinite for every size.
 
-**Tests.** `tests/inference/test_selected_divisors.py`, which has an expected failure for the bias.
+**Open: small groups.** An independent model tester of estimates ran 3,000 cohorts of 60 patients at epsilon 5. The survival points that under 5% of them showed covered 65 to 86%, with a mean of 0.24 for 0.10.
+About 3 patients are at risk there, and the threshold is about 7. So a point is shown if many happened to survive, and the rule above allows only for noise that passes the threshold.
+A threshold of 6 deviations was tried on 1,500 such cohorts in one process. It only moved the band: the points 7 to 9 then covered 147 of 167, 29 of 36 and 11 of 15, against 706 of 744, 370 of 395 and 252 of 273 before.
+A limit that is conditional on the sampled number at risk was not built.
+
+**Tests.** `tests/inference/test_selected_divisors.py`, which has expected failures for the bias and for small groups.
