@@ -1,12 +1,16 @@
 """Clusters of real processes. Each is stopped after its tests, even if pytest is killed."""
 
 import contextlib
+import os
+import tempfile
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
 SMALL_CLUSTER = {"hospital_count": 3, "researcher_count": 2, "budget": 1000}
 ROWS_PER_HOSPITAL = 2000
+FAULT_TESTS = ("tests/faults/", "tests/promises/")
 LONGEST_TESTS = (
     "tests/deploy/test_upgrade_from_",
     "tests/engine/test_engine_sanitizer.py",
@@ -31,6 +35,15 @@ def pytest_configure(config):
 def pytest_collection_modifyitems(items):
     """Start the longest files first, so that none of them runs alone at the end."""
     items.sort(key=lambda item: not item.nodeid.startswith(LONGEST_TESTS))
+
+
+@pytest.fixture
+def tmp_path(tmp_path, request):
+    """A fault test's directory is on a disk even when CI has put pytest's own in memory."""
+    directory = os.environ.get("FAULT_TEST_DIRECTORY")
+    if directory and request.node.nodeid.startswith(FAULT_TESTS):
+        return Path(tempfile.mkdtemp(prefix=tmp_path.name, dir=directory))
+    return tmp_path
 
 
 @contextlib.contextmanager
