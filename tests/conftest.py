@@ -10,7 +10,8 @@ from msgspec.structs import replace
 
 SMALL_CLUSTER = {"hospital_count": 3, "researcher_count": 2, "budget": 1000}
 ROWS_PER_HOSPITAL = 2000
-FAULT_TESTS = ("tests/faults/", "tests/promises/")
+# The fault scenarios need real syncs, and `node check` warns of data beside the witness.
+DISK_TESTS = ("tests/faults/", "tests/promises/", "tests/cli/test_provisioning_commands.py")
 LONGEST_TESTS = (
     "tests/deploy/test_upgrade_from_",
     "tests/engine/test_engine_sanitizer.py",
@@ -37,17 +38,21 @@ def pytest_collection_modifyitems(items):
     items.sort(key=lambda item: not item.nodeid.startswith(LONGEST_TESTS))
 
 
+def _create_disk_directory(request, prefix):
+    """Return a directory for one of DISK_TESTS if CI has pytest's own in memory, or else None."""
+    parent = os.environ.get("DISK_TEST_DIRECTORY")
+    if parent and request.node.nodeid.startswith(DISK_TESTS):
+        return Path(tempfile.mkdtemp(prefix=prefix, dir=parent))
+    return None
+
+
 @pytest.fixture
 def tmp_path(tmp_path, request):
-    """A fault test's directory is on a disk even when CI has put pytest's own in memory."""
-    directory = os.environ.get("FAULT_TEST_DIRECTORY")
-    if directory and request.node.nodeid.startswith(FAULT_TESTS):
-        return Path(tempfile.mkdtemp(prefix=tmp_path.name, dir=directory))
-    return tmp_path
+    return _create_disk_directory(request, tmp_path.name) or tmp_path
 
 
 @contextlib.contextmanager
-def open_cluster_factory(tmp_path_factory):
+def open_cluster_factory(request, tmp_path_factory):
     from riverbend.deploy.local.cluster import LocalCluster
     from riverbend.deploy.provisioning import ClusterSettings
     from tests.result_copies import disable_result_copies
@@ -67,7 +72,7 @@ def open_cluster_factory(tmp_path_factory):
             return edit_config(config) if edit_config else config
 
         cluster = LocalCluster.provision(
-            tmp_path_factory.mktemp("cluster"),
+            _create_disk_directory(request, "cluster") or tmp_path_factory.mktemp("cluster"),
             ClusterSettings(**fields),
             environment=environment,
             edit_config=configure_node,
@@ -81,16 +86,16 @@ def open_cluster_factory(tmp_path_factory):
 
 
 @pytest.fixture
-def create_cluster(tmp_path_factory):
+def create_cluster(request, tmp_path_factory):
     """A factory of clusters that last for one test."""
-    with open_cluster_factory(tmp_path_factory) as factory:
+    with open_cluster_factory(request, tmp_path_factory) as factory:
         yield factory
 
 
 @pytest.fixture(scope="module")
-def create_module_cluster(tmp_path_factory):
+def create_module_cluster(request, tmp_path_factory):
     """A factory of clusters that last for one module."""
-    with open_cluster_factory(tmp_path_factory) as factory:
+    with open_cluster_factory(request, tmp_path_factory) as factory:
         yield factory
 
 

@@ -29,18 +29,20 @@ It is no regression. These are the milliseconds per debit for a queue of 100 run
 So no correct system delivers 400 runs in 120 s once a sync takes 75 ms, or keeps up with 15 runs a second once it takes 17 ms. No guarantee promises either rate.
 CI's disk was not quite that slow: the envelope's two syncs took a median of 118 ms, and the test missed by 1.3%. Its outcome depended on the machine's speed.
 
-- The crash test keeps its 400 runs, faults and assertions. With an allowance of 0, their deadline is now 1,800 s, and some run must end every 120 s.
-  The rate moved to `test_an_allowance_of_zero_delivers_its_queue_in_time_after_a_crash` in `tests/simulation/test_escrow_reserve.py`, which allows 0.15 s per run in place of 0.3 s, at a sync of 10 ms.
+- The crash test keeps its 400 runs, its deadline of 120 s, its faults and its assertions. With an allowance of 0 it now runs alone, and in CI on a disk of a known speed: in memory, with 5 ms added to each sync after the crash.
+  `test_an_allowance_of_zero_delivers_its_queue_in_time_after_a_crash` in `tests/simulation/test_escrow_reserve.py` also allows only 0.15 s per run, at a sync of 10 ms.
+- CI now keeps the files of the other tests in memory, so that their writes do not stall the syncs of the fault scenarios.
 - The open-loop load retries each refused run without limit, so its backlog at such a hospital grew for as long as a test lasted. In one power-loss test, 1,028 runs were refused 20,129 times.
   The load is now the same until the hub first refuses a run for overload. From then on it goes to the other datasets, at the same rate, while the dataset with an allowance of 0 has 50 open runs.
   The deadlines, faults and assertions are unchanged.
 
-**Rejected.** Running the crash test alone, with its old deadline, would still fail on the disk of the table above. The simulation that took over its rate has no real transport or blob files.
+**Rejected.** A deadline of 1,800 s was the first replacement. An independent model reviewer found it weaker, since no test on real processes then limited the rate. The reviewer also showed that a sync in the failed run took under 60 ms, so a faster system could have passed it.
+Running the crash test alone on the real disk would still fail on the disk of the table above.
 A limit on the plain runs alone left the runs of the races, which raised the backlog to 137 and the longest wait to 167 s.
 A limit from the start of a test also acted on a fast disk, and an independent model reviewer showed that the power-loss test could then no longer find [missing admission control](zero-allowance-falls-behind.md).
 A limit on refused runs alone keeps a backlog of half a deadline, for which each of that test's five rounds waits.
 
-**Result.** With 10 ms added to each sync and a load average near 170 on 32 cores, a cycle took about 0.5 s. The crash test then passed in 440 s, and its slowest run took 197 s.
+**Result.** With 10 ms added to each sync and a load average near 170 on 32 cores, a cycle took about 0.5 s.
 At a load average that fell from 180 to 100, the power-loss test passed in 293 s, and its slowest run took 67 s.
 
 **What remains.** With 25 ms added and a load average near 190, `test_restores_of_one_group_at_a_time_lose_no_record` exceeded its limit of 123 s for the operations after the last repair.

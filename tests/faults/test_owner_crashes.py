@@ -5,21 +5,21 @@ import asyncio
 import pytest
 
 from riverbend.model.epsilon import parse_epsilon
-from tests.faults.scenario import LONG_DEADLINE_SECONDS, RUNS_PER_SECOND, run_scenario
+from tests.faults.scenario import RUNS_PER_SECOND, run_scenario
 
 QUEUED_RUN_COUNT = 400
 # Keeps each claim unsettled for long enough that the crash falls between the two.
 SYNC_DELAY_SECONDS = 0.2
-# An allowance of 0 takes four consecutive syncs per run, so the disk decides how long its queue
-# lasts. tests/simulation/test_escrow_reserve.py limits that time on a disk of a known speed.
-SERIAL_DEADLINE_SECONDS = 1800
+# An allowance of 0 takes four consecutive syncs per run, so its deadline needs a disk of a known
+# speed. That case uses pytest's own directory, which CI has in memory, and this time per sync.
+SERIAL_SYNC_SECONDS = 0.005
 
 
-async def queue_runs_until_first_claim(scenario, request_id, deadline_seconds):
+async def queue_runs_until_first_claim(scenario, request_id):
     faults, workload = scenario.faults, scenario.workload
     names = faults.list_nodes("hospital-01")
     links = faults.cut_links(names, faults.list_nodes("hub"))
-    runs = [workload.plan_run(request_id, None, deadline_seconds) for _ in range(QUEUED_RUN_COUNT)]
+    runs = [workload.plan_run(request_id) for _ in range(QUEUED_RUN_COUNT)]
     await asyncio.gather(*map(workload.submit_run, runs))
     for name in names:
         faults.set_disk_faults(name, sync_delay_seconds=SYNC_DELAY_SECONDS)
@@ -29,30 +29,15 @@ async def queue_runs_until_first_claim(scenario, request_id, deadline_seconds):
     return leader, runs
 
 
-async def execute_queued_runs(workload, runs):
-    """Wait for every result. Until the last, one must arrive every LONG_DEADLINE_SECONDS."""
-    tasks = {workload.start_task(workload.execute_run(run)) for run in runs}
-    while tasks:
-        ended_tasks, tasks = await asyncio.wait(
-            tasks, timeout=LONG_DEADLINE_SECONDS, return_when=asyncio.FIRST_COMPLETED
-        )
-        assert ended_tasks, f"none of {len(tasks)} runs ended within {LONG_DEADLINE_SECONDS} s"
-
-
 @pytest.mark.parametrize(
-    ("escrow_allowance", "deadline_seconds"),
-    [
-        (25, LONG_DEADLINE_SECONDS),
-        pytest.param(
-            0, SERIAL_DEADLINE_SECONDS, marks=pytest.mark.timeout(SERIAL_DEADLINE_SECONDS)
-        ),
-    ],
-    ids=["window", "no_window"],
+    "escrow_allowance", [25, pytest.param(0, marks=pytest.mark.serial)], ids=["window", "no_window"]
 )
 async def test_crashes_with_queued_runs_leave_one_debit_and_value_per_run(
-    tmp_path, escrow_allowance, deadline_seconds
+    tmp_path, tmp_path_factory, escrow_allowance
 ):
-    async with run_scenario(tmp_path) as scenario:
+    directory = tmp_path if escrow_allowance else tmp_path_factory.mktemp("no_window")
+    sync_delay_seconds = 0 if escrow_allowance else SERIAL_SYNC_SECONDS
+    async with run_scenario(directory) as scenario:
         workload, faults, dataset = scenario.workload, scenario.faults, scenario.datasets[0]
         names = faults.list_nodes("hospital-01")
         # Exactly enough, so that a second charge would exclude the owner from some run.
@@ -62,15 +47,13 @@ async def test_crashes_with_queued_runs_leave_one_debit_and_value_per_run(
         request_id = await workload.integrate_request()
         async with workload.generate_load(RUNS_PER_SECOND, scenario.datasets[1:]):
             for crashes_all_replicas in (False, True):
-                leader, runs = await queue_runs_until_first_claim(
-                    scenario, request_id, deadline_seconds
-                )
+                leader, runs = await queue_runs_until_first_claim(scenario, request_id)
                 await (faults.cut_power(*names) if crashes_all_replicas else faults.kill(leader))
-                for name in names:
-                    faults.set_disk_faults(name)
+                for name in [*names, *faults.list_nodes("hub")]:
+                    faults.set_disk_faults(name, sync_delay_seconds=sync_delay_seconds)
                 if crashes_all_replicas:
                     faults.start(*names)
-                await execute_queued_runs(workload, runs)
+                await asyncio.gather(*map(workload.execute_run, runs))
                 await faults.repair_all()
         budget = await scenario.read_budget(dataset)
 
