@@ -210,6 +210,31 @@ def test_disk_of_a_lost_history_with_a_higher_term_is_not_elected(snapshot_inter
     assert has_key(first, key)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no vote of another history counts")
+def test_vouches_end_a_restore_from_backups_of_two_histories():
+    scenario = create_unchecked_scenario()
+    newest, *others = replicas = scenario.replicas
+    oldest_backups = copy_disks(replicas)
+    for _ in range(3):
+        scenario.commit_write(newest)
+    scenario.run_for(1)
+    earlier_backups = copy_disks(others)
+    restore_disks(oldest_backups, is_rebooted=True)
+    scenario.group.wait_until_converged()
+    for _ in range(10):
+        scenario.commit_write(newest)
+    scenario.run_for(1)
+    later_backups = copy_disks([newest])
+    scenario.commit_write(newest)
+    scenario.run_for(1)
+    restore_disks(earlier_backups | later_backups, is_rebooted=False)
+    scenario.run_for(5)
+    for replica in replicas:
+        vouch_for(replica)
+    scenario.run_for(30)
+    assert scenario.group.find_leader(), describe_problem(newest.node.core)
+
+
 @pytest.mark.parametrize(("member_count", "stopped_count"), [(3, 0), (5, 0), (5, 1)])
 def test_vouching_for_older_disks_elects_the_newest_running_one(member_count, stopped_count):
     scenario = create_unchecked_scenario(member_count)
