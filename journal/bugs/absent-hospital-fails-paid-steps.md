@@ -10,7 +10,10 @@
 
 **Rejected.** `is_key_used` would serve the third case, but it reads all of the request's runs. It also accepts omissions, so a repetition could miss a paid step that an absent hospital holds.
 
-**Cost.** Finding an earlier step whose result is not stored takes one more call. A continued fit still waits for a hospital of its own that is absent since a reboot, as every run with the caller's key does.
+**A regression of this fix.** An independent model tester of the fix found that the list was refused for an absent hospital of the request even if the hub had the run, so `get_fit` failed without stored copies.
+The client now first lists with omissions, and repeats that without them only for an unknown id. `test_only_an_unknown_key_waits_for_an_absent_hospital_of_its_request` shows it.
+
+**Cost.** Looking for a step whose result is not stored takes one more call. A continued fit still waits for a hospital of its own that is absent since a reboot, as every run with the caller's key does.
 
 **Tests.** `test_ended_margin_needs_no_absent_hospital` in `tests/promises/test_margins_without_hospital.py`, `test_retry_of_a_new_fit_has_a_new_key` in `tests/promises/test_wasted_charges.py`,
 and `tests/cli/test_fits_after_hub_faults.py`. The tester's three scripts now return their results.

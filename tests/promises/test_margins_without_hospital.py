@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from riverbend import ConflictError, InvalidRequestError, UnavailableError
 from riverbend.client.asynchronous import AsyncClient
+from riverbend.client.result_store import ResultStore
 from riverbend.protocol.documents import compute_run_id
-from riverbend.protocol.hub_calls import STALE_ATTEMPT_MESSAGE, RefuseAttempts, SubmitRun
+from riverbend.protocol.hub_calls import STALE_ATTEMPT_MESSAGE, ListRuns, RefuseAttempts, SubmitRun
 from tests.promises import test_wasted_charges as fixtures
 from tests.promises.test_wasted_charges import DATASETS, approve_request
 
@@ -108,6 +109,24 @@ def test_refusal_of_a_margin_holds_for_the_probe_of_an_earlier_call(
         with pytest.raises(ConflictError, match=STALE_ATTEMPT_MESSAGE):
             rika.run_coroutine(rika.asynchronous.call_hub(submissions[0]))
     assert refusals[0].owners == tuple(cluster.hospitals)
+
+
+def test_only_an_unknown_key_waits_for_an_absent_hospital_of_its_request(
+    cluster, rika, monkeypatch
+):
+    request, call_hub = approve_request(cluster, rika), AsyncClient.call_hub
+    client, run = rika.asynchronous, rika.submit_run(request.id, idempotency_key="known")
+
+    async def call_restored_hub(self, call, *arguments, **options):
+        if isinstance(call, ListRuns) and not call.allows_omissions:
+            raise UnavailableError("hospital-02 has not connected")
+        return await call_hub(self, call, *arguments, **options)
+
+    monkeypatch.setattr(AsyncClient, "call_hub", call_restored_hub)
+    monkeypatch.setattr(ResultStore, "load_record", lambda *_: None)
+    assert rika.run_coroutine(client._find_keyed_run(request.id, "known")).id == run.id
+    with pytest.raises(UnavailableError, match="has not connected"):
+        rika.run_coroutine(client._find_keyed_run(request.id, "unknown"))
 
 
 def test_discarded_refinement_does_not_replace_a_catalog(cluster, rika, monkeypatch):

@@ -170,9 +170,13 @@ class RunReader(BaseClient):
         run_id = compute_run_id(self.name, request_id, key)
         with contextlib.suppress(NotFoundError):
             if not self._store.load_record(run_id):
-                # Both calls raise NotFoundError for an unknown run_id. After a loss, a read first
-                # waits for every absent hospital, and a list only for those of the request.
-                await self.call_hub(hub_calls.ListRuns(request_id, None, before=run_id, limit=1))
+                # A list raises NotFoundError for an unknown run_id, as a read does. After a loss,
+                # that read waits for every absent hospital, and the list only for the request's.
+                call = hub_calls.ListRuns(request_id, None, before=run_id, limit=1)
+                try:
+                    await self.call_hub(replace(call, allows_omissions=True))
+                except NotFoundError:
+                    await self.call_hub(call)
             return await self.get_run(run_id)
         return None
 
