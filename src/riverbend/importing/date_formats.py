@@ -37,6 +37,7 @@ class DateFormat:
         self, column: Column, date_format: str, first_year: int | None, is_utc: bool
     ) -> None:
         """first_year starts the 100 years of %y. Without it, the range of column decides."""
+        date_format = re.sub("%.", lambda item: item[0].replace("%X", "%H:%M:%S"), date_format)
         self._column = column
         self._format = date_format
         self._first_year = first_year
