@@ -45,6 +45,20 @@ def test_runs_resume_and_keys_work_after_a_loss(network, backup_name, is_reboote
     assert network.submit_run(network.sign_run("other")).answers == ["pending", "removed"]
 
 
+def test_a_revoked_member_that_may_have_new_keys_must_store_a_removal(network):
+    network.restore("before the run")
+    network.sync("ac")
+    network.hub.run_for(6)
+    revoke_hospital(network, "b")
+    network.hospitals["c"].session = None
+    with pytest.raises(UnavailableError, match="waits for b"):
+        network.set_membership("c", is_removed=True)
+    with contextlib.suppress(UnavailableError):
+        network.set_membership("b", is_removed=True)
+    network.set_membership("c", is_removed=True)
+    assert network.list_members() == "a"
+
+
 def test_a_revocation_after_the_loss_ends_the_wait_for_a_closure(network):
     network.a.claim(run := network.start_run())
     restore_hub(network, "before the run")

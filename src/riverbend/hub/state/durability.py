@@ -14,12 +14,18 @@ def _list_possible_members(owners: OwnerTable) -> set[str]:
     return {*owners.list_members(), *owners.list_unstored_removals()}
 
 
+def _may_connect(owners: OwnerTable, name: str) -> bool:
+    """A loss can hide that a revoked member has connected with new keys, and so is a member."""
+    is_doubtful = owners.is_copy_lost(name) and name not in owners.removed_names
+    return is_doubtful or not owners.is_group_revoked(name)
+
+
 def _list_missing_names(owners: OwnerTable, version: int, names: Iterable[str]) -> list[str]:
     """Return those of names that lack version, and can still connect."""
     return sorted(
         name
         for name in names
-        if owners.records[name].records_version < version and not owners.is_group_revoked(name)
+        if owners.records[name].records_version < version and _may_connect(owners, name)
     )
 
 
