@@ -9,7 +9,10 @@ The other call left out that hospital, after it had paid 0.1. In one such histor
 
 **Fix.** Each call has a random id. A reservation lists its latest 32 callers, and ends with the last release. The tester's script then had whole fits in 3 of 3 trials, against none before.
 
-**Cost.** `ReserveDebits`, the log's command and the stored row have one more field, and a second caller takes a commit. A killed caller stays listed, so if its repetition fails, the reservation lasts until its lease ends after 15 s.
+**Cost.** `ReserveDebits`, the log's command and the stored row have one more field, and a second caller takes a commit. Each caller commits its own renewals. For 15 s a killed caller counts as live, so if its repetition fails in that time, the reservation lasts until its lease ends.
+
+**A regression of this fix.** An independent model tester of the fix killed a fit, and repeated it every 5 s under a cap that refused it. Each repetition renewed the lease and left the dead caller listed, so another researcher's margin waited until it failed.
+A replica now times each caller, and a release ends the reservation unless another has renewed within 15 s. `test_only_a_live_caller_keeps_a_reservation_that_others_release` shows it.
 
 **Rejected.** A cancelled call could leave its reservation to expire. Near a limit, every interrupted fit would then delay the next check by 15 s, which is far more common than two calls with one id.
 

@@ -155,6 +155,20 @@ def test_shared_reservation_ends_with_its_last_caller(network, releasing_ids, is
     assert not reserve_debits(network, other_id, {"later": 1})
 
 
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_only_a_live_caller_keeps_a_reservation_that_others_release(network, is_killed):
+    other_id, rounds = network.request_id, integrate_model(network)
+    call = ReserveDebits(network.request_id, dict(rounds), DATASETS, caller_id=1)
+    network.call(call)
+    for caller_id in range(2, 8):
+        network.hub.run_for(RESERVATION_LEASE_SECONDS / 4)
+        network.call(replace(call, caller_id=caller_id))
+        if not is_killed:
+            network.call(call)
+        network.call(replace(call, datasets=[], caller_id=caller_id))
+    assert bool(reserve_debits(network, other_id, {"later": 1})) != is_killed
+
+
 def start_reusing_run(network, request_id, key, epsilon):
     run = replace(
         build_run(request_id, key, epsilon), reuse="allowed", deadline_milliseconds=60_000

@@ -37,6 +37,38 @@ def test_removed_hospital_counts_in_no_quote(cluster, rika):
     assert execute_run("removed").rows == removed.rows
 
 
+def test_paid_margin_is_returned_once_its_quote_has_passed_the_request(cluster, rika):
+    request = approve_request(cluster, rika, epsilon="0.1")
+    margin = 0.9 * rika.quote_margin(request.id, 1000).best_margins["n"]
+    with cluster.connect("admin") as admin:
+        admin.set_hospital_removed("hospital-01")
+        try:
+            paid = rika.execute_run(request.id, margin=margin, idempotency_key="a")
+        finally:
+            admin.set_hospital_removed("hospital-01", False)
+    assert rika.execute_run(request.id, margin=margin, idempotency_key="a").run.id == paid.run.id
+    with pytest.raises(InvalidRequestError, match="Nothing was charged"):
+        rika.execute_run(request.id, margin=margin, idempotency_key="b")
+
+
+def test_continued_fit_awaits_no_hospital_that_cannot_pay(cluster, rika, monkeypatch):
+    request, call_hub = approve_request(cluster, rika, **fixtures.LOGISTIC), AsyncClient.call_hub
+    fixtures.interrupt_fit(rika, request, 1)
+
+    async def call_rebooted_hub(self, call, *arguments, **options):
+        if isinstance(call, RefuseAttempts) and "hospital-01" in call.owners:
+            raise UnavailableError("hospital-01 may hold a result for this idempotency_key")
+        return await call_hub(self, call, *arguments, **options)
+
+    monkeypatch.setattr(AsyncClient, "call_hub", call_rebooted_hub)
+    with cluster.connect("hospital-01-owner-1") as owner:
+        fixtures.set_request_cap(owner, rika, "0.6")
+        try:
+            assert rika.fit_model(request.id).excluded == {"hospital-01": "cannot_finish"}
+        finally:
+            fixtures.set_request_cap(owner, rika, "1000")
+
+
 def test_ended_margin_needs_no_absent_hospital(cluster, rika, monkeypatch):
     request, send_run = approve_request(cluster, rika, epsilon="0.01"), AsyncClient._send_run
     keys = []

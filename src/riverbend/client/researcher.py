@@ -451,10 +451,14 @@ class ResearcherClient(RunSender):
             document = replace(document, reuse="allowed" if reuse else "never")
         run_id, is_key_new = document.compute_id(), _is_key_new or idempotency_key is None
         if quote:
-            if document.epsilon > (await self.get_request_document(request_id)).draft.epsilon:
-                raise quote.build_error()
+            max_epsilon = (await self.get_request_document(request_id)).draft.epsilon
             if not is_key_new and margin is not None:
+                if document.epsilon > max_epsilon:
+                    # An earlier call may have had fewer active hospitals, and so a lower quote.
+                    await self.refuse_attempts(request_id, document.idempotency_key, datasets)
                 document = await self._restore_quoted_epsilon(document, margin)
+            if document.epsilon > max_epsilon:
+                raise quote.build_error()
         if not is_key_new and (binding := self._store.load_binding(run_id)):
             await self._check_question(document, parameters, binding)
             return await self.resume_run(binding.run_id)

@@ -175,7 +175,9 @@ class RunSender(RunReader):
         """After False, the hub admits no earlier submission of run, so a refusal is final."""
         if self._store.load_record(run.compute_id()):
             return True
-        owners = tuple(map(documents.get_owner, run.datasets))
+        # A later round goes on without a hospital that cannot pay, so it must not wait for that.
+        names = run.datasets if is_counted_run(run.parameters) else ()
+        owners = tuple(map(documents.get_owner, names))
         refusal = hub_calls.RefuseAttempts(run.request_id, run.idempotency_key, owners=owners)
         return await self.call_hub(refusal) is None
 

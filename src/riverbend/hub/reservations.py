@@ -109,6 +109,8 @@ class ReservationTable:
         # Each is by run id.
         self._lease_ages: dict[str, float] = {}
         self._running_debits: dict[str, _Debit] = {}
+        # By caller_id, since the other callers of a reservation renew its lease too.
+        self._caller_ages: dict[int, float] = {}
         self._lease_timer: asyncio.Task[None] | None = None
         self._load_terms = functools.lru_cache(8192)(self._read_terms)
 
@@ -127,6 +129,7 @@ class ReservationTable:
     def handle_command(self, command: ReserveRuns) -> None:
         """Renew the leases of a command that has been applied."""
         self._lease_ages |= dict.fromkeys(command.epsilons, 0.0)
+        self._caller_ages[command.caller_id] = 0.0
 
     def schedule_expiries(self) -> None:
         """Keep timing the leases for as long as a run is reserved."""
@@ -144,10 +147,16 @@ class ReservationTable:
                     run_id: self._lease_ages.get(run_id, 0.0) + _TICK_SECONDS
                     for run_id in self._state.reservations.list_leased_ids()
                 }
+                self._caller_ages = {
+                    caller_id: self._caller_ages.get(caller_id, 0.0) + _TICK_SECONDS
+                    for row in self._state.reservations.rows.values()
+                    for caller_id in row.caller_ids
+                }
                 run_ids = [key for key, age in ages.items() if age >= RESERVATION_LEASE_SECONDS]
                 if run_ids and self._replica.is_leader:
                     await self._commit_command(ExpireReservations(run_ids))
         self._lease_ages.clear()
+        self._caller_ages.clear()
 
     async def reserve_debits(self, caller: Identity, call: ReserveDebits) -> object:
         """Answer ReserveDebits."""
@@ -163,6 +172,8 @@ class ReservationTable:
         silent_owners = tuple(sorted(set(map(get_owner, names)).intersection(call.silent_owners)))
         fields = caller.name, call.request_id, epsilons, names, call.rank, silent_owners
         command = ReserveRuns(*fields, caller_id=call.caller_id)
+        if not (names or self._has_other_live_caller(command)):
+            command = replace(command, caller_id=0)
         # Otherwise the submission is refused, with its precise cause.
         if state.requests.find_state(call.request_id) == "integrated":
             self._listings.find_request(caller, call.request_id)
@@ -188,6 +199,15 @@ class ReservationTable:
         rows, running = self._state.reservations.rows, self._state.runs.running
         return [run_id for run_id in command.epsilons if run_id in rows and run_id not in running]
 
+    def _has_other_live_caller(self, command: ReserveRuns) -> bool:
+        """A killed caller stays in caller_ids, and must not keep the reservation."""
+        rows = self._state.reservations.rows
+        return any(
+            self._caller_ages.get(caller_id, 0.0) < RESERVATION_LEASE_SECONDS
+            for run_id in self._list_leased_ids(command)
+            for caller_id in rows[run_id].list_other_callers(command.caller_id)
+        )
+
     def _needs_commit(self, command: ReserveRuns) -> bool:
         if not (run_ids := self._list_leased_ids(command)):
             return True
@@ -195,7 +215,11 @@ class ReservationTable:
         if command.caller_id not in row.caller_ids:
             return True
         stored = list(row.datasets), row.silent_owners, row.spare_epsilons
-        is_due = self._lease_ages.get(run_ids[-1], math.inf) >= _RENEWAL_AGE_SECONDS
+        ages = (
+            self._lease_ages.get(run_ids[-1], math.inf),
+            self._caller_ages.get(command.caller_id, 0.0),
+        )
+        is_due = max(ages) >= _RENEWAL_AGE_SECONDS
         return is_due or stored != (command.datasets, command.silent_owners, command.spare_epsilons)
 
     def _iterate_reserved_debits(self, rank: int) -> Iterator[_Debit]:
