@@ -8,12 +8,13 @@
 | After a restore of the hub, the repetition of a paid margin was refused by the backup's cap of an absent hospital. | The hub confirmed that it had no such run, although that hospital held it. | The refusal names the run's hospitals, and fails with `UnavailableError` while one of them may hold the key, as a submission does. |
 | The continuation of a fit that had paid 0.2 was refused with only "Nothing was charged". | It shared the message of a first round. | It names the paid rounds and the `fit_id` that continues them. |
 
-An independent model tester of these fixes found two more cases.
+An independent model tester of these fixes found three more cases.
 
+- The hub's refusal of a Gaussian run for an accountant did not wait for an absent hospital that held its debit. It now names the run's hospitals too, as `test_an_accountant_refuses_no_key_that_an_absent_hospital_may_hold` in `tests/hub/test_refused_runs.py` shows.
 - The repetition of a paid margin was refused once a removed hospital had been admitted again, because its quote then passed the request's epsilon. That refusal now follows the lookup of the key, and is committed too.
 - As a regression of the second fix, a continued fit waited after a reboot of the hub for an absent hospital that could not pay its next round. Later rounds now name no hospitals in that call, since their refusal denies no charge.
 
-Their tests are `test_paid_margin_is_returned_once_its_quote_has_passed_the_request` and `test_continued_fit_awaits_no_hospital_that_cannot_pay`, in `tests/promises/test_margins_without_hospital.py`.
+The tests of the last two are `test_paid_margin_is_returned_once_its_quote_has_passed_the_request` and `test_continued_fit_awaits_no_hospital_that_cannot_pay`, in `tests/promises/test_margins_without_hospital.py`.
 
 **Cost.** Such a refusal of a keyed call takes one commit. `RefuseAttempts` and its log command have one more field.
 

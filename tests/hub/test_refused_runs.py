@@ -117,6 +117,19 @@ def test_the_policy_of_an_absent_hospital_refuses_no_gaussian_run(network):
     assert network.read_run(network.start_run()).answers == ["pending", "pending"]
 
 
+@pytest.mark.parametrize(
+    ("is_key_new", "error_type"), [(False, UnavailableError), (True, InvalidRequestError)]
+)
+def test_an_accountant_refuses_no_key_that_an_absent_hospital_may_hold(
+    network, is_key_new, error_type
+):
+    integrate_gaussian_request(network)
+    network.reboot()
+    network.sync("bc")
+    with pytest.raises(error_type, match="zcdp" if is_key_new else "may hold a result"):
+        network.submit_run(network.sign_run(), is_key_new)
+
+
 def test_a_submission_outlasts_the_refusals_of_concurrent_copies(network):
     call, refusal_counts = hub_calls.SubmitRun(network.sign_run()), [0]
 

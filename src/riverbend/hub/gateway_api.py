@@ -129,7 +129,9 @@ class GatewayApi:
             return
         # A refusal takes a linearizable read: this replica may lack the run, or a new policy.
         await self._pass_barrier()
-        names, refusal = list_basic_datasets(), commands.RefuseRunAttempts(call.run_id)
+        owners = () if call.is_key_new else tuple(map(get_owner, call.datasets))
+        refusal = commands.RefuseRunAttempts(call.run_id, owners=owners)
+        names = list_basic_datasets()
         # Otherwise a delayed copy would be admitted once the policies have changed.
         if names and await self._commit_command(refusal):
             others = f" and {len(names) - 5} more" if names[5:] else ""

@@ -211,6 +211,7 @@ class RequireZcdp(Call[None], frozen=True):
 
     run_id: str
     datasets: tuple[str, ...]
+    is_key_new: bool
 
 
 class CommitReports(Call[list[list[Outcome] | EncodedError]], frozen=True):

@@ -144,7 +144,9 @@ class RunApi:
             if domains[name].type == "text":
                 raise InvalidRequestError(f"parameter {name} must be text")
         if limits.request.release.is_gaussian:
-            await self._link.call(messages.RequireZcdp(document.compute_id(), document.datasets))
+            await self._link.call(
+                messages.RequireZcdp(document.compute_id(), document.datasets, call.is_key_new)
+            )
         while True:
             waited_milliseconds = min(
                 (self._loop.time() - started_at) * 1000,
