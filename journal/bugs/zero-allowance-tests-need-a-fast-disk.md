@@ -33,17 +33,16 @@ CI's disk was not quite that slow: the envelope's two syncs took a median of 118
   `test_an_allowance_of_zero_delivers_its_queue_in_time_after_a_crash` in `tests/simulation/test_escrow_reserve.py` also allows only 0.15 s per run, at a sync of 10 ms.
 - CI now keeps the files of the other tests in memory, so that their writes do not stall the syncs of the fault scenarios.
 - The open-loop load retries each refused run without limit, so its backlog at such a hospital grew for as long as a test lasted. In one power-loss test, 1,028 runs were refused 20,129 times.
-  The load is now the same until the hub first refuses a run for overload. From then on it goes to the other datasets, at the same rate, while the dataset with an allowance of 0 has 50 open runs.
-  The deadlines, faults and assertions are unchanged.
+  The load now goes to the other datasets, at the same rate, while 50 refused runs of that dataset are being retried. The deadlines, faults and assertions are unchanged, and pytest's own timeout of the power-loss test is 1,800 s.
 
 **Rejected.** A deadline of 1,800 s was the first replacement. An independent model reviewer found it weaker, since no test on real processes then limited the rate. The reviewer also showed that a sync in the failed run took under 60 ms, so a faster system could have passed it.
 Running the crash test alone on the real disk would still fail on the disk of the table above.
 A limit on the plain runs alone left the runs of the races, which raised the backlog to 137 and the longest wait to 167 s.
 A limit from the start of a test also acted on a fast disk, and an independent model reviewer showed that the power-loss test could then no longer find [missing admission control](zero-allowance-falls-behind.md).
-A limit on refused runs alone keeps a backlog of half a deadline, for which each of that test's five rounds waits.
+A limit of 50 open runs from the first refusal on was quicker, but later faults then seldom reached admission control.
 
 **Result.** With 10 ms added to each sync and a load average near 170 on 32 cores, a cycle took about 0.5 s.
-At a load average that fell from 180 to 100, the power-loss test passed in 293 s, and its slowest run took 67 s.
+At a load average of 95, the power-loss test passed in 507 s. Each of its five rounds waits for a backlog of half a deadline.
 
 **What remains.** With 25 ms added and a load average near 190, `test_restores_of_one_group_at_a_time_lose_no_record` exceeded its limit of 123 s for the operations after the last repair.
 With the load limited from the start, its refusals fell from 6,387 to 236, but it exceeded that limit again, in the final reads of its results.

@@ -38,11 +38,9 @@ async def test_a_paused_hospital_is_named_not_charged_and_stalls_nothing(tmp_pat
             for _ in range(RUN_COUNT)
         ]
 
-        submissions = []
-
         async def submit_runs(batch):
             for run in batch:
-                submissions.append(workload.start_task(workload.submit_run(run)))
+                workload.start_task(workload.submit_run(run))
                 await asyncio.sleep(BURST_SECONDS / RUN_COUNT)
 
         async with workload.generate_load(RUNS_PER_SECOND, datasets[2:5]):
@@ -50,12 +48,11 @@ async def test_a_paused_hospital_is_named_not_charged_and_stalls_nothing(tmp_pat
             faults.pause(*faults.list_nodes(PAUSED), *faults.list_nodes(LATE))
             paused_at = time.monotonic()
             await submit_runs(runs[RUN_COUNT // 2 :])
+            # The pause grows by as much as this process was late in submitting the burst.
+            resume_time = time.monotonic() - BURST_SECONDS / 2 + pause_seconds
             # At this time about half of the runs that wait for it have reached their deadline.
             await asyncio.sleep((paused_at - time.monotonic()) / 2 + DEADLINE_SECONDS)
             faults.resume(*faults.list_nodes(LATE))
-            # The pause must outlast every deadline, even if this process submitted the burst late.
-            admitted_at = max(item.completed_at for item in await asyncio.gather(*submissions))
-            resume_time = max(paused_at + pause_seconds, admitted_at + DEADLINE_SECONDS)
             await asyncio.sleep(resume_time - time.monotonic())
             faults.resume(*faults.list_nodes(PAUSED))
             await scenario.complete_runs(request_id)

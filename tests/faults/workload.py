@@ -75,12 +75,10 @@ class Workload:
         self.author, *self._collaborators = recorder.researchers[:_MAX_RESEARCHER_COUNT]
         self._request_ids, self._authors = [], {}
         self._tasks = set()
-        # Once the hub has refused a run for overload, generate_load skips each dataset while it has
-        # this many open runs.
-        self.max_open_counts = {}
-        self._has_overloaded_hub = False
-        # The datasets of each run, from the start of its submission to its refusal or result.
-        self._open_runs = {}
+        # generate_load skips a dataset while this many of its runs are retried after an overload.
+        self.max_refused_counts = {}
+        # The datasets of each run, from its first OverloadedError to the end of its submission.
+        self._refused_runs = {}
 
     def start_task(self, coroutine):
         """Run coroutine in the background. wait_for_tasks raises its exception, if any."""
@@ -157,16 +155,15 @@ class Workload:
 
     async def _attempt_submission(self, run, address):
         operation = await self.recorder.submit_run(run, address)
-        self._has_overloaded_hub |= operation.error == "OverloadedError"
+        if operation.error == "OverloadedError":
+            self._refused_runs[run.id] = run.datasets
         return operation
 
     async def submit_run(self, run, address=""):
         """Submit run, and wait for its result in the background if it is admitted."""
-        self._open_runs[run.id] = run.datasets
         operation = await retry_call(functools.partial(self._attempt_submission, run), address)
-        if operation.error:
-            self._open_runs.pop(run.id, None)
-        else:
+        self._refused_runs.pop(run.id, None)
+        if not operation.error:
             self.runs.append(run)
             self.start_task(self.read_result(run))
             if len(self.runs) % _RUNS_PER_PROVISIONAL_READ == 0:
@@ -186,7 +183,6 @@ class Workload:
             if (await retry_call(functools.partial(repair, run))).error == "ConflictError":
                 break
             await asyncio.sleep(_RETRY_DELAY_SECONDS)
-        self._open_runs.pop(run.id, None)
         if operation.view and self.recorder.keeps_results:
             self.results[run.id] = operation.view.result
         return operation
@@ -210,13 +206,11 @@ class Workload:
         return operation if operation.error else await self.read_result(run)
 
     def _list_available_datasets(self, datasets):
-        """Return the datasets that max_open_counts does not exclude from the load."""
-        if not self._has_overloaded_hub:
-            return datasets
+        """Return the datasets that max_refused_counts does not exclude from the load."""
         full_datasets = {
             dataset
-            for dataset, max_count in self.max_open_counts.items()
-            if sum(dataset in names for names in self._open_runs.values()) >= max_count
+            for dataset, max_count in self.max_refused_counts.items()
+            if sum(dataset in names for names in self._refused_runs.values()) >= max_count
         }
         return [dataset for dataset in datasets if dataset not in full_datasets]
 
