@@ -16,6 +16,9 @@ An independent model tester of these fixes found three more cases.
 
 The tests of the last two are `test_paid_margin_is_returned_once_its_quote_has_passed_the_request` and `test_continued_fit_awaits_no_hospital_that_cannot_pay`, in `tests/promises/test_margins_without_hospital.py`.
 
+That tester also saw one of two equal concurrent margins refused because its key "already names" a run: each had planned its probe with other budgets. The refused call now continues the admitted probe,
+as `test_margin_continues_the_other_probe_of_a_concurrent_call` in the same file shows.
+
 **Cost.** Such a refusal of a keyed call takes one commit. `RefuseAttempts` and its log command have one more field.
 
 **Tests.** `test_refusal_of_a_margin_holds_for_the_probe_of_an_earlier_call` in `tests/promises/test_margins_without_hospital.py`, `test_a_key_is_not_refused_while_an_absent_hospital_may_hold_its_run` in `tests/hub/test_refused_runs.py`,

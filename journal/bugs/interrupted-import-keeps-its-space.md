@@ -16,6 +16,9 @@ Two kinds of unpublished snapshot must survive that: one whose publication is ab
 - A publication counts the copies with a status call, which now names the snapshot. A replica deletes the marker before it answers. If the log still lacks the publication after 10 minutes, that process may evict the copy again.
 - A replica also deletes the marker of each snapshot that its log names, and passes a read barrier before an eviction.
 
+An independent model tester of this fix found two gaps. A fetched copy kept its marker for up to 10 s, so a kill and a restore could let an upload evict it. And a fetch was refused for space without any eviction.
+A fetch now deletes its marker at once, and counts evictable uploads as free space, so it evicts them only if it then fits.
+
 **Also rejected.** An eviction after some idle time alone would delete the last copy of a lost publication, and would race with a slow commit. A second count after the commit only notices that race.
 
 **Cost.** An upload that cannot fit still evicts an idle one that would, whose import then fails and must be repeated. A publication that has counted the copies and then fails keeps them for 10 minutes.

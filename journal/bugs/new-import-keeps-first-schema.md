@@ -6,7 +6,8 @@
 
 **Cause.** Without `--schema`, an import keeps the dataset's schema, and the default of 0.1 has no pattern for `diagnosis_code`. Only the changelog of 0.2 said to pass `--schema visits`.
 
-**Fix.** Such an import is refused while the dataset awaits a new import or a confirmation. The message and the guides name `--schema`.
+**Fix.** Such an import is refused while the dataset awaits a new import or a confirmation, or a recovery has lost its publication. The message and the guides name `--schema`.
+After a confirmation or an import by 0.4, the schema may be the operator's choice, so the same text is a note. A later tester showed that these cases were silent at first.
 
 **Rejected.** Adding the pattern unasked would respell the codes of an operator who had removed it on purpose.
 

@@ -62,9 +62,9 @@ def test_a_new_import_does_not_silently_keep_the_schema_of_0_1(cli, tmp_path):
     options = "--allow-shrink", "--profile", cluster.get_profile_path("hospital-01-operator")
     with cluster.run(), cluster.connect("hospital-01-operator") as operator:
         assert "--schema visits" in cli.read_error(3, "dataset", "import", path, *options)
-        # The operator's declaration that the files were read correctly covers their codes.
         assert operator.confirm_dataset(DATASET)
-        assert cli.read_json("dataset", "import", path, *options)["row_count"] == 10
+        report = cli.read_json("dataset", "import", path, *options)
+    assert report["row_count"] == 10 and "--schema visits" in str(report["notes"])
 
 
 def test_a_confirmation_does_not_undo_a_concurrent_import(tmp_path):

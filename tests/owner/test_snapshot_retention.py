@@ -214,6 +214,27 @@ def test_a_snapshot_whose_publication_was_lost_is_never_evicted(harness, upload_
     assert not harness.write_chunk(now=1000)
 
 
+@pytest.mark.parametrize("is_fitting", [False, True])
+def test_a_fetch_evicts_an_upload_only_if_it_then_fits_and_is_never_evicted(
+    harness, upload_id, tmp_path_factory, monkeypatch, is_fitting
+):
+    peer_store = create_store(directory := tmp_path_factory.mktemp("peer"))
+    snapshot_id = create_synthetic_snapshot(SCHEMA, 10 if is_fitting else 10_000, 4, directory)
+    assert asyncio.run(peer_store.install_snapshot(snapshot_id))
+
+    def check_free_space(_directory, byte_count):
+        if harness.store.has_snapshot(upload_id) and byte_count > 0:
+            raise ConflictError("too little free space")
+
+    monkeypatch.setattr(snapshots, "check_free_space", check_free_space)
+    peer, harness.now = SimpleNamespace(call=lambda call, _: peer_store.read_chunk(call)), 2
+    with contextlib.nullcontext() if is_fitting else pytest.raises(ConflictError):
+        assert asyncio.run(harness.store.fetch_snapshot(snapshot_id, peer))
+    assert harness.store.has_snapshot(upload_id) != is_fitting
+    harness.now = 1000
+    assert not harness.store.is_evictable(snapshot_id)
+
+
 def test_a_publication_pins_each_copy_that_it_counts(harness, upload_id):
     members = [Member(name, f"{name}:1", f"{name}:2") for name in "ab"]
     replica = mock.AsyncMock(members=members, get_file_quorum=lambda: FileQuorum({"a", "b"}, 1))

@@ -69,6 +69,19 @@ def test_continued_fit_awaits_no_hospital_that_cannot_pay(cluster, rika, monkeyp
             fixtures.set_request_cap(owner, rika, "1000")
 
 
+def test_margin_continues_the_other_probe_of_a_concurrent_call(cluster, rika, monkeypatch):
+    request, submit_run, probes = approve_request(cluster, rika), AsyncClient.submit_run, []
+
+    async def submit_after_other_probe(self, *arguments, **options):
+        if not probes:
+            probes.append(await submit_run(self, request.id, epsilon="0.05", idempotency_key="a"))
+        return await submit_run(self, *arguments, **options)
+
+    monkeypatch.setattr(AsyncClient, "submit_run", submit_after_other_probe)
+    result = rika.execute_run(request.id, relative_margin=0.5, idempotency_key="a")
+    assert result.accuracy.run_ids[0] == probes[0].id
+
+
 def test_ended_margin_needs_no_absent_hospital(cluster, rika, monkeypatch):
     request, send_run = approve_request(cluster, rika, epsilon="0.01"), AsyncClient._send_run
     keys = []

@@ -154,13 +154,14 @@ def import_dataset(
         tempfile.TemporaryDirectory(prefix="riverbend-import-", dir=work_directory) as directory,
         show_progress("Opening the files") as on_progress,
     ):
+        schema_notes = []
         if schema_name:
             schema = load_schema(schema_name)
         else:
             dataset, schema = _find_current_dataset(client, dataset)
             schema = schema.declared_schema or schema
             if client and dataset and _is_hospital_operator(client):
-                _refuse_first_default_schema(client, dataset, schema)
+                schema_notes = _check_first_default_schema(client, dataset, schema)
         threshold_secret = b""
         if client and not dry_run:
             dataset = _check_target(client, dataset or f"{client.group}/{schema.table}")
@@ -179,6 +180,7 @@ def import_dataset(
             threshold_secret=threshold_secret,
             on_progress=lambda phase, *counts: on_progress(_PHASES[phase], *counts),
         )
+        report.notes.extend(schema_notes)
         # Files without any row need --allow-empty instead. A refusal precedes the upload, so that
         # it leaves no rows on the replicas.
         allow_shrink = allow_shrink or not report.row_count
@@ -256,21 +258,26 @@ def _list_current_schemas(client: Client, name: str | None) -> dict[str, Schema]
     return schemas
 
 
-def _refuse_first_default_schema(client: Client, dataset: str, schema: Schema) -> None:
-    """The default schema of release 0.1 lacks a pattern, and so repeats its misreading."""
+def _check_first_default_schema(client: Client, dataset: str, schema: Schema) -> list[str]:
+    """The default schema of release 0.1 lacks a pattern, and so repeats its misreading.
+
+    Refuse it, or return a note if an operator may have chosen it since.
+    """
     first_columns = [
         msgspec.structs.replace(column, pattern="", import_rules=ImportRules())
         for column in load_default_schema().columns
         if column.pattern
     ]
     if not any(column in first_columns for column in schema.columns):
-        return
+        return []
+    message = (
+        f"diagnosis_code of {dataset} has no pattern, as in Riverbend 0.1, so E119 is not read as "
+        "E11.9; pass --schema visits once, or --schema with your own file"
+    )
     publication = client.run_coroutine(client.asynchronous.call_hospital(GetPublication(dataset)))
-    if publication and publication.needs_confirmation:
-        raise InvalidRequestError(
-            f"diagnosis_code of {dataset} has no pattern, as in Riverbend 0.1, so E119 would not "
-            "be read as E11.9; pass --schema visits once, or --schema with your own file"
-        )
+    if publication and (publication.needs_confirmation or publication.snapshot_id is None):
+        raise InvalidRequestError(message)
+    return [message]
 
 
 def _is_shipped_schema(schema_name: str) -> bool:

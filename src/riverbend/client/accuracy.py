@@ -111,6 +111,7 @@ class AccuracyClient(ResearcherClient):
             parse_targets,
         )
 
+        arguments = request, datasets, relative_margin, reuse, key, is_key_new
         release = request.document.release
         targets = parse_targets(relative_margin, list_numeric_columns(release), "relative_margin")
         pricing = await self._load_pricing(request.id)
@@ -142,7 +143,6 @@ class AccuracyClient(ResearcherClient):
                 if is_key_new or await self.refuse_attempts(request.id, key, datasets):
                     raise
                 # An earlier call's probe has been admitted since the lookup.
-                arguments = request, datasets, relative_margin, reuse, key, is_key_new
                 return await self._refine_run(execute_step, *arguments)
         affordable_epsilon = max([affordable_epsilon, *earlier_epsilons])
         dataset_count = len(request.document.draft.datasets if datasets is None else datasets)
@@ -179,8 +179,15 @@ class AccuracyClient(ResearcherClient):
         def list_limits(limit: "EpsilonLimit") -> list[int]:
             return [limit.by_owner.get(owner, limit.epsilon) for owner in result.epsilons]
 
-        result, margins, failure = await execute_next_step(), {}, ""
-        is_refused = False
+        try:
+            result = await execute_next_step()
+        except ConflictError:
+            if is_key_new or earlier_runs or not await self._find_keyed_run(request.id, key):
+                raise
+            # A concurrent call with this key has planned its probe with other budgets.
+            return await self._refine_run(execute_step, *arguments)
+        margins: dict[str, float] = {}
+        failure, is_refused = "", False
         while result.contributors and not failure:
             epsilons = list(map(parse_epsilon, result.epsilons.values()))
             margins = await asyncio.to_thread(_measure_result, result, epsilons)

@@ -345,14 +345,22 @@ class SnapshotStore:
                     return True
                 await self.write_chunk(chunk)
         await self.write_chunk(WriteSnapshotChunk(snapshot_id, MANIFEST_NAME, 0, content))
-        return await self.install_snapshot(snapshot_id)
+        is_installed = await self.install_snapshot(snapshot_id)
+        # Only a published snapshot is fetched.
+        self.forbid_eviction(snapshot_id)
+        return is_installed
 
     def _check_space(self, snapshot_id: str, manifest: Manifest) -> None:
-        """Raise ConflictError unless the part of a snapshot that is not yet staged fits."""
-        staging_path = self._directory / f"{_STAGING_PREFIX}{snapshot_id}"
+        """Raise ConflictError unless the part of a snapshot that is not yet staged fits.
+
+        write_chunk frees the space of evictable uploads.
+        """
         byte_count = sum(segment.size for segment in manifest.segments)
-        with contextlib.suppress(OSError):
-            byte_count -= sum(path.stat().st_size for path in staging_path.iterdir())
+        evictable_ids = filter(self.is_evictable, self.list_stored_ids())
+        for name in (f"{_STAGING_PREFIX}{snapshot_id}", *evictable_ids):
+            with contextlib.suppress(OSError):
+                paths = (self._directory / name).iterdir()
+                byte_count -= sum(path.stat().st_size for path in paths)
         try:
             with contextlib.suppress(OSError):
                 check_free_space(self._directory, byte_count)
