@@ -28,4 +28,7 @@ aggregate's argument is 0 or NULL, and the definition of a flag. A test that onl
 
 **Flags of 0 and 1.** An independent model tester of SQL showed that a misspelled label in a subquery's flag was charged and counted 0. The check followed only Boolean columns to their definitions, and no aggregate on the right of an outer join.
 It now follows any column that an aggregate reads or that a condition requires, as with `flag = 1` or `flag > 0`, through projections, group keys and aggregates. A flag that nothing requires, as in `flag = 0`, only excludes rows,
-and stays accepted. So does a flag of a union, whose other branch can match. The test is `test_a_misspelled_label_in_an_integer_flag_is_refused` in `tests/query/test_exclusive_texts.py`.
+and stays accepted. The test is `test_a_misspelled_label_in_an_integer_flag_is_refused` in `tests/query/test_exclusive_texts.py`.
+
+**Open.** An independent model tester of that fix was still charged for a product, `flag IN (1)`, `1 = flag` and a window's maximum, which are now followed too. A flag that passes through `UNION ALL` or `lag`, or is a key of the result,
+is still accepted. Another branch or a default can give it a value, so that rule would have to examine them all, and it was not built. The test above has the expected failure.

@@ -45,6 +45,17 @@ The tests had a first discharge after an admission within a year among the valid
 **Wrong guesses.** The first version refused `died OR days >= 365` for a flag with a horizon, since the bisection could not evaluate an aggregate. It now evaluates the flag's tests. It also refused every `death <> start`
 on a subquery's date, because the correlation left the condition `0 = 0`, which made its rows differ from the event's.
 
+**Regressions.** An independent model tester of this fix found valid tables that it refused. Its 280 tables of stays and 323 other cohorts now have their earlier verdicts again.
+
+| Table | Cause | Correction |
+|---|---|---|
+| Readmission after an index stay that is joined on the first admission's date | A subquery could also omit the event's `admit_date > discharge`, so the first admission seemed to be the event. | That rule was removed. A limit that omits such a test of the event is missed again. |
+| `coalesce(readmission, discharge + 365)`, with a year of discharge | The horizon made the index admission an end. | A fallback has no admission. |
+| `death_date <> start` above a left join | A date that can be NULL through the join was not evaluated. | It is. |
+| `diagnosed + survival_days - surgery`, with a year of diagnosis | A date of a table with one row per patient was taken for a later admission. | It is none. |
+
+That tester also got 0.843 for 0.783 with flags that are spelled `THEN 'Y' ELSE 'N'`, `THEN 0 ELSE 1` or `'died' = status`, which are now read too. The figures above are from before these corrections.
+
 **Open.** The proof relates two sets of rows only through their tests. So it misses a limit on rows that include the event's by another test, such as `IN ('died', 'transfer')` for the event `= 'died'`. Counting any overlap would
 refuse an index visit of `IN ('inpatient', 'emergency')` before a readmission, and was not built. It also misses a last row that `lead(...) IS NULL` selects, and `last` equated with a second, filtered maximum.
 `last <= death` is refused if the time does not read `death`. `died OR days >= 30` stays refused if a start can be within 30 days of the study's end, which is right: only those who die are then kept.

@@ -59,6 +59,9 @@ FLAGGED_DEATHS = [
         for flag in (
             f"count_if({DEATH}) > 0",
             f"max(CASE WHEN {DEATH} THEN 1 ELSE 0 END) = 1",
+            f"max(CASE WHEN {DEATH} THEN 'Y' ELSE 'N' END) = 'Y'",
+            "max(CASE WHEN discharge_status <> 'died' THEN 0 ELSE 1 END) = 1",
+            "bool_or('died' = discharge_status)",
             "NOT bool_and(discharge_status <> 'died')",
             "bool_or(discharge_status IN ('died', 'transfer'))",
             f"min(admit_date + length_of_stay) FILTER ({DEATH}) IS NOT NULL",
@@ -134,6 +137,32 @@ def test_an_event_within_a_horizon_may_replace_follow_up(flag):
 def test_an_event_at_the_start_may_be_excluded(test):
     death = f"(SELECT min(admit_date) FROM {VISITS} AND {DEATH})"
     assert estimate_table(FOLLOW_UPS["entry"], f"WHERE coalesce({death} {test}, true)")
+
+
+def test_a_joined_date_of_death_may_differ_from_the_start():
+    schema_name, ctes, _ = STORED_DEATHS[0]
+    assert estimate_table(ctes, "WHERE death_date IS DISTINCT FROM start", schema_name)
+
+
+@pytest.mark.parametrize(
+    ("origin", "clause"), [("discharge", ""), ("first", "WHERE year(discharge) = 2019")]
+)
+def test_a_joined_index_stay_is_no_readmission(origin, clause):
+    ctes = f"""f AS (SELECT patient_id AS id, min(admit_date) AS first FROM visits
+            WHERE visit_type = 'inpatient' GROUP BY 1),
+        i AS (SELECT id, first, admit_date + length_of_stay AS discharge
+            FROM f JOIN visits ON patient_id = id AND admit_date = first),
+        p AS (SELECT *, (SELECT min(admit_date) FROM visits WHERE patient_id = id
+                AND visit_type = 'inpatient' AND admit_date > discharge) AS stop,
+            coalesce(stop, discharge + 365) - {origin} AS days, stop IS NOT NULL AS died FROM i)"""
+    assert estimate_table(ctes, clause)
+
+
+def test_a_date_of_the_patient_is_no_later_admission():
+    ctes = """q AS (SELECT patient, min(start) AS first FROM encounters GROUP BY 1),
+        p AS (SELECT birthdate, birthdate + length(race)::INT * 9000 - first AS days,
+            deathdate IS NOT NULL AS died FROM q JOIN patients USING (patient))"""
+    assert estimate_table(ctes, "WHERE year(birthdate) <= 1960", "synthea")
 
 
 def test_a_flag_of_the_total_is_no_event():

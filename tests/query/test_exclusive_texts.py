@@ -118,6 +118,16 @@ FLAGS = "(SELECT patient_id, max({}) AS flag FROM visits GROUP BY 1) USING (pati
     [
         "SELECT sum(flag) FROM (SELECT {} AS flag FROM visits)",
         "SELECT count(*) FROM (SELECT {} AS flag FROM visits) WHERE flag = 1",
+        "SELECT avg(flag * 100.0) FROM (SELECT {} AS flag FROM visits)",
+        "SELECT count_if(flag IN (1)) FROM (SELECT {} AS flag FROM visits)",
+        "SELECT count_if(1 = flag) FROM (SELECT {} AS flag FROM visits)",
+        "SELECT sum(flag) FROM (SELECT max({}) OVER (PARTITION BY patient_id) AS flag FROM visits)",
+        pytest.param(
+            "SELECT sum(flag) FROM (SELECT {} AS flag FROM visits UNION ALL SELECT 0 FROM visits)",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="no union is followed"
+            ),
+        ),
         "SELECT avg(flag) FROM (SELECT DISTINCT patient_id, {} AS flag FROM visits)",
         """SELECT sum(x) FROM (SELECT max(flag) AS x FROM (SELECT *, {} AS flag FROM visits)
             GROUP BY patient_id)""",

@@ -136,6 +136,11 @@ class DatedPatient:
                 return LinearRange(low=0) if node.function in ("count", "sum") else None
             case Operation("is_null", (operand,)) if not isinstance(operand, Constant):
                 return None
+            case Operation("case", (test, RowAggregate() | Column() as result, Constant(None))) if (
+                self._moved.isdisjoint(self._follow_up.list_inputs(test))
+            ):
+                # An outer join without a match gives NULL.
+                return self.evaluate_term(result)
             case Operation("coalesce", operands):
                 present = [item for item in operands if not is_null(self.evaluate_term(item))]
                 if present and isinstance(present[0], Constant):

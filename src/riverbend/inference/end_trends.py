@@ -415,9 +415,7 @@ class _Trends:
         common = {
             test
             for test in set(kind).difference(tests)
-            if self._outcomes.get(test)
-            or self._holds_at_start(node, test)
-            or self._holds_at_last(node, test, row)
+            if self._holds_at_start(node, test) or self._holds_at_last(node, test, row)
         }
         kind = [test for test in kind if test not in common]
         if not all(any(_implies_test(own, test) for own in tests) for test in kind):
@@ -528,6 +526,8 @@ def _list_alternatives(test: Expression) -> set[Expression]:
             return {item for operand in operands for item in _list_alternatives(operand)}
         case Operation("in", (value, *options)):
             return {Operation("equal", (value, item), BOOLEAN) for item in options}
+        case Operation("equal", (Constant() as option, value)):
+            return {Operation("equal", (value, option), BOOLEAN)}
     return {test}
 
 

@@ -91,10 +91,12 @@ def _list_row_tests(
 
 
 def _list_flag_tests(value: Expression) -> list[Expression]:
-    """Return the conjuncts of a Boolean or of a flag of 0 and 1, or else value itself."""
+    """Return the conjuncts that give a flag its greater value, or else value itself."""
     match value:
-        case Operation("cast", (source,)) | Operation("case", (source, Constant(), Constant(0))):
+        case Operation("cast", (source,)) | Operation("case", (source, Constant(), Constant(None))):
             return _list_flag_tests(source)
-        case Operation("case", (source, Constant(), Constant(None))):
-            return _list_flag_tests(source)
+        case Operation("case", (source, Constant(str(first)), Constant(str(second)))):
+            return _list_flag_tests(source if first > second else build.make_not(source))
+        case Operation("case", (source, Constant(int(result)), Constant(int(default)))):
+            return _list_flag_tests(source if result > default else build.make_not(source))
     return list(build.split_connective("and", value))

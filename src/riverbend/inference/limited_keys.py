@@ -263,19 +263,21 @@ class _Time:
     def _add_admissions(self) -> bool:
         """Add the date of each end such as admitted + stay, unless it is that of the start's stay.
 
-        Return whether there is one.
+        A fallback, as in coalesce(event, discharged + 30), is none. Return whether there is one.
         """
         start_rows = {w for _, e in self.leaves if not e.is_rising for w in e.witnesses}
         stack = [
             (item, effect)
             for node, effect in self.leaves
             if isinstance(node, Operation) and node.operator == "add" and effect.is_rising
+            if effect.is_decisive
             if not any(
                 self._has_rows(row, other) and self._has_rows(other, row)
                 for row, other in itertools.product(effect.witnesses[-1:], start_rows)
             )
             for item in node.arguments
             if item.type == DATE
+            if not (isinstance(item, Column) and get_scope(item) == "patient")
         ]
         return self._add_ends(stack, [row for _, e in stack for row in e.witnesses[-1:]])
 

@@ -21,6 +21,7 @@ from riverbend.model.relations import (
     Join,
     Project,
     Relation,
+    Window,
     get_inputs,
     walk_relation,
 )
@@ -103,11 +104,14 @@ def _list_counted(aggregation: Aggregation, relations: Iterable[Relation]) -> li
             stack += (part for item in node.aggregates for part in definitions[item.output])
         elif isinstance(node, Filter):
             stack += ((flag, node.input) for flag in _list_flags(node.condition))
-    tests = []
+    tests, factors = [], set[Expression]()
     while stack:
         value, rows = stack.pop()
         if (test := _find_condition(value)) in definitions:
             stack += definitions.pop(test)
+        elif isinstance(test, Operation) and test.operator == "multiply":
+            stack += ((factor, rows) for factor in test.arguments if factor not in factors)
+            factors.update(test.arguments)
         elif test.type == BOOLEAN:
             tests.append((test, rows))
             stack += ((flag, rows) for flag in _list_flags(test) if flag != test)
@@ -126,6 +130,9 @@ def _collect_definitions(root: Relation) -> dict[Expression, list[_RowValue]]:
             for item in node.aggregates:
                 parts = item.condition, item.argument
                 definitions[item.output] = [(part, rows) for part in parts if part]
+        for function in node.functions if isinstance(node, Window) else ():
+            if function.argument and function.function in ("sum", "min", "max"):
+                definitions[function.output] = [(function.argument, node)]
     return definitions
 
 
@@ -133,7 +140,9 @@ def _list_flags(condition: Expression | None) -> Iterator[Expression]:
     """Yield the values that must not be FALSE, 0 or NULL if condition is TRUE."""
     for test in split_connective("and", condition):
         match test:
-            case Operation("equal" | "greater_equal", (flag, Constant(1))):
+            case Operation("equal" | "greater_equal" | "in", (flag, Constant(1))):
+                yield flag
+            case Operation("equal", (Constant(1), flag)):
                 yield flag
             case Operation("greater" | "not_equal", (flag, Constant(0))):
                 yield flag
