@@ -159,7 +159,7 @@ A second soak of that commit restored whole hospitals, on 8 cores. It also ran o
 ```
 
 It had 13 bursts and 7 restores, with 42,813 debits settled, 442 voided and 1,195 recovered. There were 50 exclusions as
-`lost`, the [documented case](../docs/guarantees.md#after-a-restore-of-a-whole-hospital) that stays charged.
+`lost`, the case that the guarantees of that time documented as staying charged.
 
 An earlier soak, at 6140a9f with seeds 101 to 105, had no violation, stall or crash either: 168 bursts, 1,060,735
 settled and 9,734 voided debits, and no result more than 0.9 s past its deadline.

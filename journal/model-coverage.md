@@ -25,3 +25,114 @@ Both have their entries in [bugs](bugs/README.md).
 
 The shares without an estimate are high because the cases include the minimum size and common outcomes. At the recommended size, two Cox cohorts with a very common event gave none in 55 to 93% of
 fits, against 50 to 87% before. One with a rare level of hazard ratio 7 gave none in 45%, at both commits.
+
+## A second measurement, at 55ee2779
+
+Another independent model tester measured the models and estimators at 55ee2779, and the models also at 168bdbac, with its own cohorts and SQL.
+That was before the fixes of [summed cells](bugs/summed-cells-understate-noise.md) and [correlated terms](bugs/fit-near-its-noise.md#correlated-terms). The grid was not repeated after them.
+
+### Method
+
+Trials and the rule for a failure were as above, without a correction for the number of cases. `benchmarks.models.ReferenceSums` gave the exact sums of a model's round, and NumPy those of an estimator.
+The expected values were those that generated the data. Every model had an exactly null term, and every comparison two equal arms. Coverage counts only the trials that gave an estimate.
+Failures were repeated with another seed, and then on real processes.
+
+The models had 17 cohorts, with terms of 4 or 5 levels, a reference level of 4%, skewed and correlated terms, unequal variances, overdispersion, and censoring by group. Each had 400 trials in each of three settings:
+15,000 patients in 3 hospitals with Laplace noise at epsilon 1, 40,000 in 12 with Gaussian noise at 0.3, and 100,000 in 2 with Laplace noise at 2.
+The first is near or below the needed size on purpose, so the shares without an estimate are not those of a planned study.
+
+The estimators had 13 cohorts, and 600 trials with Laplace noise in each of three settings: 600 patients in 1 hospital at epsilon 5, 4,000 in 3 at 1, and 40,000 in 12 at 0.3.
+The means of `build_table_one`, and the estimators at 168bdbac, were not measured. `by_hospital` and catalogs were only compared without noise.
+
+### Models
+
+| Family | Trials | No estimate, at 168bdbac | At 55ee2779 | For 15,000, 40,000 and 100,000 patients | Failing cases, at 168bdbac | At 55ee2779 |
+|---|--:|--:|--:|--:|--:|--:|
+| Linear | 6,000 | 0.3% | 0.3% | 0.3%, 0.1%, 0.3% | 3 of 15 | 0 |
+| Logistic | 4,800 | 22.9% | 22.8% | 57.2%, 10.3%, 1.0% | 3 of 12 | 1 |
+| Poisson | 4,800 | 54.5% | 53.8% | 88.5%, 47.0%, 26.0% | 3 of 12 | 0 |
+| Cox | 4,800 | 48.2% | 47.9% | 92.8%, 37.1%, 13.8% | 3 of 12 | 0 |
+
+### Estimators
+
+A case is one row of an estimator in one cohort and setting.
+
+| Estimator | Cases | Rows with an estimate | Coverage | Rejections by its null test | Failing cases |
+|---|--:|--:|--:|--:|--:|
+| Proportion | 27 | 16,200 | 96.1% | | 0 |
+| Risk difference | 18 | 10,800 | 96.4% | 3.9% of 5,400 | 0 |
+| Risk ratio | 18 | 10,780 | 96.4% | 3.9% of 5,392 | 0 |
+| Odds ratio | 18 | 10,780 | 96.2% | 4.1% of 5,392 | 0 |
+| Attrition | 12 | 7,200 | 96.7% | | 0 |
+| Table 1 | 36 | 21,600 | 96.3% | | 0 |
+| Rate | 24 | 12,083 | 96.3% | | 0 |
+| Rate ratio | 24 | 10,813 | 97.0% | 3.0% of 6,359 | 0 |
+| Standardized rate | 18 | 5,934 | 97.8% | | 2 |
+| Mean | 27 | 16,200 | 96.0% | | 0 |
+| Mean difference | 18 | 10,800 | 96.5% | 3.8% of 5,400 | 0 |
+| Survival | 72 | 36,298 | 96.2% | | 1 |
+| Log-rank test | 9 | 5,400 | | 3.6% | 0 |
+
+### Failures
+
+- A logistic model with [correlated terms near its noise](bugs/fit-near-its-noise.md#correlated-terms) covered in 283 of 321 estimates, in 2,000 further trials.
+- A [late survival point of a small group](bugs/shown-rates-missed.md) covered in 12 of 20 estimates, and in 57 of 68 in 3,000 further trials.
+- Two standardized rates were each shown in 2 of 600 trials, and never covered. The rule [allows for no estimate that is shown in under 1%](bugs/shown-rates-missed.md). They were not repeated.
+- Outside this grid, [sums of cells](bugs/summed-cells-understate-noise.md) at an epsilon of 2 or more covered as little as 20%, and a null log-rank test rejected up to 13%.
+- Three low cases were repeated, and were not significant: the strong, skewed logistic cohort of 15,000 (91.7% of 1,113), and the Poisson cohorts of 40,000 with a skewed term (93.9% of 847) and a rare reference (96.1% of 128).
+
+### Each case of the models
+
+| Cohort | Patients | Estimates of 400 | Worst coverage | Worst null rejections | At 168bdbac: estimates, worst coverage |
+|---|--:|--:|--:|--:|--:|
+| cox heavy censoring, collinear | 15,000 | 1 | 0.0% | 0.0% | 0 |
+| cox heavy censoring, collinear | 40,000 | 24 | 91.7% | 0.0% | 27, 92.6% |
+| cox heavy censoring, collinear | 100,000 | 329 | 99.4% | 0.0% | 340, 99.7% |
+| cox levels | 15,000 | 47 | 97.9% | 2.1% | 39, 97.4% |
+| cox levels | 40,000 | 398 | 98.0% | 2.0% | 399, 97.2% |
+| cox levels | 100,000 | 369 | 95.7% | 4.3% | 371, 95.4% |
+| cox rare reference, days | 15,000 | 49 | 100.0% | 2.0% | 58, 86.2% (fails) |
+| cox rare reference, days | 40,000 | 203 | 97.0% | 3.0% | 206, 89.3% (fails) |
+| cox rare reference, days | 100,000 | 375 | 97.1% | 2.9% | 354, 94.9% |
+| cox skewed | 15,000 | 19 | 89.5% | 0.0% | 11, 63.6% (fails) |
+| cox skewed | 40,000 | 381 | 98.7% | 0.3% | 383, 96.6% |
+| cox skewed | 100,000 | 306 | 97.1% | 2.9% | 299, 97.0% |
+| linear high R2, collinear | 15,000 | 399 | 97.5% | 2.5% | 399, 96.2% |
+| linear high R2, collinear | 40,000 | 400 | 96.8% | 3.2% | 399, 93.2% |
+| linear high R2, collinear | 100,000 | 397 | 98.7% | 1.3% | 393, 95.4% |
+| linear levels | 15,000 | 400 | 93.5% | 5.0% | 399, 93.0% |
+| linear levels | 40,000 | 400 | 94.8% | 5.0% | 400, 92.5% |
+| linear levels | 100,000 | 398 | 94.7% | 4.8% | 398, 93.5% |
+| linear probability | 15,000 | 398 | 94.7% | 4.3% | 398, 92.7% |
+| linear probability | 40,000 | 400 | 94.5% | 5.0% | 400, 92.8% |
+| linear probability | 100,000 | 400 | 94.5% | 5.5% | 400, 88.5% (fails) |
+| linear rare reference, unequal variance | 15,000 | 399 | 96.5% | 3.5% | 399, 94.0% |
+| linear rare reference, unequal variance | 40,000 | 398 | 92.2% | 7.8% | 398, 92.2% |
+| linear rare reference, unequal variance | 100,000 | 399 | 95.2% | 4.5% | 399, 56.4% (fails) |
+| linear variance rises with x | 15,000 | 397 | 97.0% | 2.0% | 398, 93.5% |
+| linear variance rises with x | 40,000 | 399 | 94.0% | 6.0% | 399, 93.7% |
+| linear variance rises with x | 100,000 | 400 | 94.5% | 5.5% | 400, 70.8% (fails) |
+| logistic common, collinear | 15,000 | 65 | 87.7% (fails) | 12.3% | 65, 78.5% (fails) |
+| logistic common, collinear | 40,000 | 400 | 93.5% | 6.5% | 400, 93.2% |
+| logistic common, collinear | 100,000 | 400 | 94.0% | 5.2% | 400, 94.0% |
+| logistic levels | 15,000 | 336 | 95.5% | 3.6% | 334, 92.5% |
+| logistic levels | 40,000 | 400 | 92.5% | 5.0% | 400, 92.2% |
+| logistic levels | 100,000 | 400 | 95.5% | 4.5% | 400, 95.0% |
+| logistic rare reference | 15,000 | 85 | 95.3% | 4.7% | 82, 86.6% (fails) |
+| logistic rare reference | 40,000 | 235 | 94.5% | 5.5% | 235, 93.6% |
+| logistic rare reference | 100,000 | 384 | 94.8% | 5.2% | 384, 94.8% |
+| logistic strong skewed | 15,000 | 199 | 91.0% | 3.0% | 199, 83.9% (fails) |
+| logistic strong skewed | 40,000 | 400 | 93.2% | 6.8% | 400, 93.2% |
+| logistic strong skewed | 100,000 | 400 | 95.2% | 4.8% | 400, 95.2% |
+| poisson levels | 15,000 | 12 | 100.0% | 0.0% | 6, 100.0% |
+| poisson levels | 40,000 | 185 | 97.8% | 2.2% | 171, 97.1% |
+| poisson levels | 100,000 | 364 | 96.4% | 3.6% | 348, 94.0% |
+| poisson overdispersed | 15,000 | 156 | 99.4% | 0.0% | 149, 91.3% |
+| poisson overdispersed | 40,000 | 342 | 98.0% | 2.0% | 347, 94.5% |
+| poisson overdispersed | 100,000 | 397 | 94.2% | 2.0% | 394, 96.4% |
+| poisson rare reference | 15,000 | 8 | 100.0% | 0.0% | 4, 75.0% |
+| poisson rare reference | 40,000 | 32 | 93.8% | 9.4% | 42, 78.6% (fails) |
+| poisson rare reference | 100,000 | 35 | 94.3% | 2.9% | 54, 79.6% (fails) |
+| poisson skewed | 15,000 | 8 | 100.0% | 0.0% | 2, 100.0% |
+| poisson skewed | 40,000 | 289 | 92.4% | 1.7% | 272, 79.8% (fails) |
+| poisson skewed | 100,000 | 388 | 94.1% | 2.6% | 393, 93.9% |

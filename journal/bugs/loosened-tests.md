@@ -72,3 +72,16 @@ Another model, which wrote none of them, read every change of an existing test f
 | A publication after a restore from a backup of 0.1 passes `allow_shrink`. | As strict. It is a documented step, and another test requires the refusal without it. |
 | Two deliberate bugs also disable the returned outcome, and one passes keyword arguments. | As strict. They require the same violations. |
 | The console's tests | Stricter. One moves the two hospitals to zCDP in turn, and keeps its assertion. |
+
+## A third independent check
+
+A model that wrote none of them read the changes from ffda466f to 5a0ec5e1, and another those after it.
+
+| Change | Verdict |
+|---|---|
+| The changes up to 55ee2779, the `serial` marks, the timeouts of six tests that only compute, and the padded run's repetition | As strict |
+| The expected failures that now pass, and the life table that moved from the valid to the refused ones | As strict. The test of a complete upload is stricter. The repeated plain run's shorter wait still finds a check that does not wait, as two runs showed. |
+| [A deadline of 1,800 s in the crash test](zero-allowance-tests-need-a-fast-disk.md) | Weaker: a build with 0.4 s per blob write passed it. Repaired, with its 120 s and 400 runs on a disk of a known speed. |
+| A limit of 50 open runs on the load, at an allowance of 0 | Weaker, since later faults seldom reached admission control. Partly repaired: only 50 refused runs now limit the load, so admission stays saturated. The backlog of retries is smaller than before. |
+| A [pause](tests-that-depend-on-speed.md) that counted from the hub's reply | Weaker, since it excused a stalled admission. Repaired: only the test's own lateness extends it. |
+| pytest's timeout of 1,800 s for the power-loss test, in place of 600 s | It bounds the whole duration less. Each run's deadline and every assertion are unchanged. |
