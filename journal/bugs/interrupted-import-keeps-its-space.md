@@ -26,3 +26,4 @@ If the replica restarts in that time, it cannot tell that from a lost publicatio
 
 **Tests.** `test_an_interrupted_import_deletes_its_upload` in `tests/cli/test_snapshot_commands.py`, and those from `test_an_upload_without_space_replaces_only_an_idle_one` on in `tests/owner/test_snapshot_retention.py`.
 The later tester's script, with two killed imports, restarted replicas and room for 2.5 snapshots, now restores the rows.
+`test_the_upload_of_a_failed_publication_does_not_block_the_next_import` is the expected failure.

@@ -195,6 +195,12 @@ def test_an_upload_that_a_publication_has_counted_is_evicted_only_if_that_has_fa
     assert harness.write_chunk(now=601) != is_restarted
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its publication may yet commit")
+def test_the_upload_of_a_failed_publication_does_not_block_the_next_import(harness, upload_id):
+    harness.store.pin_snapshot(upload_id)
+    assert harness.write_chunk(now=60)
+
+
 @pytest.mark.parametrize("event", ["pin", "publication", "outage"])
 def test_an_eviction_depends_on_the_state_after_its_read_barrier(harness, upload_id, event):
     harness.replica.read_barrier.side_effect = {
