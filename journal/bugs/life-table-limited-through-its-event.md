@@ -39,7 +39,7 @@ admitted so soon. With a longer window, the time must begin at the admission. A 
 | Other cohorts that are refused, of 2,273 | 10 | 15 |
 
 **Cost.** Of the 7 cohorts that are newly refused, 2 select by the event: `WHERE died` for a death within a horizon, and an inpatient visit within a week of the start if the next one is the event. The other 5 are valid. They test
-`IS DISTINCT FROM start` on a subquery's date of death whose filters differ from the event's. `death IS NULL OR death > start` works. A window on a flag is also refused if any other count of the table reads that flag beside `count(*)`.
+`IS DISTINCT FROM start` on a subquery's date of death whose filters differ from the event's. `death IS NULL OR death > start` works. A window on a flag or a stored date is also refused if a count beside `count(*)` reads that flag or tests that date for NULL, as in `count_if(surgery IS NOT NULL AND died)`.
 The tests had a first discharge after an admission within a year among the valid tables. It has the bias of the last row above, and is now among the limits.
 
 **Wrong guesses.** The first version refused `died OR days >= 365` for a flag with a horizon, since the bisection could not evaluate an aggregate. It now evaluates the flag's tests. It also refused every `death <> start`
@@ -53,11 +53,13 @@ on a subquery's date, because the correlation left the condition `0 = 0`, which 
 | `coalesce(readmission, discharge + 365)`, with a year of discharge | The horizon made the index admission an end. | A fallback has no admission. |
 | `death_date <> start` above a left join | A date that can be NULL through the join was not evaluated. | It is. |
 | `diagnosed + survival_days - surgery`, with a year of diagnosis | A date of a table with one row per patient was taken for a later admission. | It is none. |
+| A study's end in one CTE, whose last visit is joined | The joined row's filter was repeated on `last`, whose rows had passed it. | Such a test is not repeated. |
 
-That tester also got 0.843 for 0.783 with flags that are spelled `THEN 'Y' ELSE 'N'`, `THEN 0 ELSE 1` or `'died' = status`, which are now read too. The figures above are from before these corrections.
+That tester also got 0.843 for 0.783 with flags that are spelled `THEN 'Y' ELSE 'N'`, `THEN 0 ELSE 1` or `'died' = status`, which are now read too. It got 0.223 if the count only compared a stored date of death, and 0.843 if it tested a left-joined row's identifier.
+A date that every counted event compares is now an end, and so is a date of a joined row that a count looks for. The figures above are from before these corrections.
 
 **Open.** The proof relates two sets of rows only through their tests. So it misses a limit on rows that include the event's by another test, such as `IN ('died', 'transfer')` for the event `= 'died'`. Counting any overlap would
-refuse an index visit of `IN ('inpatient', 'emergency')` before a readmission, and was not built. It also misses a last row that `lead(...) IS NULL` selects, and `last` equated with a second, filtered maximum.
+refuse an index visit of `IN ('inpatient', 'emergency')` before a readmission, and was not built. It also misses a last row that `lead(...) IS NULL` selects, `last` equated with a second, filtered maximum or by `IS NOT DISTINCT FROM`, and a stored date that only one of several counted tests compares.
 `last <= death` is refused if the time does not read `death`. `died OR days >= 30` stays refused if a start can be within 30 days of the study's end, which is right: only those who die are then kept.
 
 **Tests.** The first entries of `OTHER_LIMITS` and `OTHER_CRITERIA` in `tests/inference/life_tables.py`, and `tests/inference/test_unproved_limits.py`, which also has the expected failures.

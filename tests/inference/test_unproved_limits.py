@@ -89,6 +89,13 @@ STORED_DEATHS = [
                 "*, death_date IS NOT NULL AS died FROM q LEFT JOIN death USING (person_id)",
                 "death_date {} start + 900",
             ),
+            *(
+                (
+                    f"*, {event} AS died FROM q LEFT JOIN death x USING (person_id)",
+                    "death_date {} start + 900",
+                )
+                for event in ("x.person_id IS NOT NULL", "death_date <= start + 1825")
+            ),
             (
                 "*, person_id IN (SELECT person_id FROM death) AS died FROM q",
                 "EXISTS (FROM death WHERE person_id = p.person_id AND death_date {} start + 900)",
@@ -165,6 +172,13 @@ def test_a_date_of_the_patient_is_no_later_admission():
     assert estimate_table(ctes, "WHERE year(birthdate) <= 1960", "synthea")
 
 
+def test_a_date_that_the_only_event_compares_is_an_end():
+    ctes = STORED_DEATHS[-1][1].replace("deathdate IS NOT NULL", "deathdate < first + 1825")
+    assert estimate_table(ctes, "WHERE birthdate < first - 6570", "synthea")
+    with pytest.raises(InvalidRequestError, match="later time"):
+        estimate_table(ctes, "WHERE deathdate <= first + 900", "synthea")
+
+
 def test_a_flag_of_the_total_is_no_event():
     test = "diagnosis_code LIKE 'E11%' AND admit_date <= start + 30"
     ctes = FOLLOW_UPS["entry"].replace("AS died", f"AS died, bool_or({test}) AS treated")
@@ -211,6 +225,15 @@ def test_a_joined_last_row_has_the_date_of_the_end(clause):
     assert estimate_table(LAST_ROW, clause.format("v.admit_date > start + 30 AND v.sex = 'F'"))
     with pytest.raises(InvalidRequestError, match="later time"):
         estimate_table(LAST_ROW, clause.format("year(v.admit_date) <= 2020"))
+
+
+@pytest.mark.parametrize("clause", LAST_ROW_JOINS)
+def test_a_joined_last_row_may_repeat_the_window_of_the_end(clause):
+    study = "study AS (FROM visits WHERE admit_date <= DATE '2023-12-31')"
+    ctes, clause = (text.replace("visits", "study") for text in (LAST_ROW, clause))
+    assert estimate_table(f"{study}, {ctes}", clause.format("v.sex = 'F'"))
+    with pytest.raises(InvalidRequestError, match="later time"):
+        estimate_table(f"{study}, {ctes}", clause.format("year(v.admit_date) <= 2020"))
 
 
 @pytest.mark.parametrize("test", ["last <> start", "start <> last"])

@@ -11,7 +11,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from riverbend.inference.end_dates import DatedPatient, Entry, FollowUp
-from riverbend.inference.equated_dates import list_equated_dates
+from riverbend.inference.equated_dates import list_equated_dates, list_shared_tests
 from riverbend.inference.linear_ranges import LinearRange, decide_condition, get_range, is_null
 from riverbend.inference.patient_terms import RowAggregate, Witness, get_scope, get_table
 from riverbend.model.expressions import (
@@ -141,7 +141,10 @@ class _Trends:
             )
             return node if is_kept else dates.get(node)
 
-        return [*tests, *(self._terms.map_nodes(test, replace_date) for test in tests if dates)]
+        # The row that gave the date has passed these.
+        shared = {test for pair in dates.items() for test in list_shared_tests(self._terms, *pair)}
+        others = (test for test in tests if dates and test not in shared)
+        return [*tests, *(self._terms.map_nodes(test, replace_date) for test in others)]
 
     def _list_patients(self, offset: int | None) -> list[DatedPatient]:
         if offset not in self._patients:

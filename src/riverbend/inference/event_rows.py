@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from riverbend.inference.patient_terms import PatientTerms, RowAggregate, get_table
 from riverbend.model.expressions import (
     BOOLEAN,
+    COMPARISON_OPERATORS,
     DATE,
     Call,
     Column,
@@ -55,6 +56,30 @@ def list_event_dates(
         elif isinstance(node, Column) and node.type == DATE and node not in starts:
             dates += [node] if node == parent or build.is_operation(parent, "is_null") else []
     return list(dict.fromkeys(dates))
+
+
+def list_stored_dates(tests: Sequence[Expression], nodes: Iterable[Expression]) -> list[Expression]:
+    """Return the dates that all of tests compare, and those in nodes of a row that they look for.
+
+    The first kind must be the event, unlike a date that only one of several counts compares.
+    """
+    compared = [_list_compared_dates(test) for test in tests]
+    dates = [d for items in compared[:1] for d in items if all(d in other for other in compared)]
+    counted = set(list_distinct_nodes(*tests))
+    for node in nodes:
+        match node:
+            case Operation("case", (has_match, Column() as date, Constant(None))):
+                dates += [date] if date.type == DATE and has_match in counted else []
+    return dates
+
+
+def _list_compared_dates(node: Expression) -> list[Expression]:
+    match node:
+        case Operation(operator, operands) if operator in COMPARISON_OPERATORS:
+            return [date for item in operands for date in _list_compared_dates(item)]
+        case Operation("subtract", (date, _)) if node.type != DATE:
+            return _list_compared_dates(date)
+    return [node] if isinstance(node, Column) and node.type == DATE else []
 
 
 def _list_operands(tests: Iterable[Expression]) -> Iterator[tuple[Expression, Expression]]:

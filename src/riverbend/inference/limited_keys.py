@@ -18,7 +18,7 @@ from sqlglot import exp
 
 from riverbend.inference.end_dates import LATEST_DATE, Entry, FollowUp
 from riverbend.inference.end_trends import EndRows, find_limiting_test, is_calendar_remainder
-from riverbend.inference.event_rows import list_event_dates, list_event_tests
+from riverbend.inference.event_rows import list_event_dates, list_event_tests, list_stored_dates
 from riverbend.inference.linear_ranges import (
     Estimate,
     LinearRange,
@@ -296,6 +296,7 @@ class _Time:
             if not isinstance(date, RowAggregate)
             or not any(self._has_rows(self._open_witness(date), row) for row in last_rows)
         ]
+        dates += (date for date in list_stored_dates(counted, nodes) if date not in starts)
         rows = [self._open_witness(date) for date in dates if isinstance(date, RowAggregate)]
         return self._add_ends([(date, _Effect()) for date in dates], rows)
 
