@@ -258,6 +258,34 @@ def test_a_limit_on_an_end_that_is_selected_otherwise_is_refused(clause):
         estimate_table(FOLLOW_UPS["last visit"], clause)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no rule relates the dates")
+@pytest.mark.parametrize(
+    ("ctes", "clause", "schema_name"),
+    [
+        (
+            FOLLOW_UPS["entry"].replace(DEATH, f"{DEATH} AND admit_date > start"),
+            f"WHERE {EARLY_DEATH}",
+            "visits",
+        ),
+        (
+            LAST_ROW,
+            """JOIN visits v ON v.patient_id = id AND v.admit_date IS NOT DISTINCT FROM last
+                WHERE year(v.admit_date) <= 2020""",
+            "visits",
+        ),
+        (
+            STORED_DEATHS[-1][1].replace("IS NOT NULL", "< first + 1825 AND gender = 'F'"),
+            "WHERE deathdate <= first + 900",
+            "synthea",
+        ),
+    ],
+    ids=["omitted test of the flag", "join that allows NULL", "one of several counted tests"],
+)
+def test_a_limit_on_an_end_of_another_spelling_is_refused(ctes, clause, schema_name):
+    with pytest.raises(InvalidRequestError, match="later time"):
+        estimate_table(ctes, clause, schema_name)
+
+
 @pytest.mark.xfail(strict=True, raises=InvalidRequestError, reason="no rule proves it")
 def test_a_last_visit_may_precede_the_death():
     assert estimate_table(LAST_VISIT, "WHERE death IS NULL OR last <= death")
