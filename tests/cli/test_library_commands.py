@@ -33,6 +33,8 @@ def get_options(cluster):
     return [("--profile", cluster.get_profile_path(name)) for name in names]
 
 
+# The starter catalog's cells must be noised within the default deadline.
+@pytest.mark.serial
 @pytest.mark.parametrize(("name", "accountant"), [("visits", "basic"), ("omop", "zcdp")])
 def test_a_new_researcher_counts_without_an_approval(
     create_cluster, cli, tmp_path, name, accountant

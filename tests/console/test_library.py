@@ -1,5 +1,7 @@
 """The starter library in the browser: its submission, its review, and a colleague's use."""
 
+import pytest
+
 from tests.console.actions import click_button, click_link
 from tests.console.studies import erase_hub, restore_hospital_afterward
 from tests.hub.test_catalogs import execute_run, integrate_request
@@ -7,6 +9,8 @@ from tests.hub.test_catalogs import execute_run, integrate_request
 COUNT = "SELECT sum(n) AS patients FROM cells"
 
 
+# The catalog's 228,096 cells must be noised within the default deadline.
+@pytest.mark.serial
 def test_the_library_serves_a_colleague(create_cluster, open_console, check_page):
     cluster = create_cluster(hospital_count=1)
     rika, colleague, owner = (
