@@ -13,6 +13,8 @@ The other call left out that hospital, after it had paid 0.1. In one such histor
 
 **A regression of this fix.** An independent model tester of the fix killed a fit, and repeated it every 5 s under a cap that refused it. Each repetition renewed the lease and left the dead caller listed, so another researcher's margin waited until it failed.
 A replica now times each caller, and a release ends the reservation unless another has renewed within 15 s. `test_only_a_live_caller_keeps_a_reservation_that_others_release` shows it.
+At first the replica decided that before the commit, and so missed a caller whose own commit was under way: 2 of 60 joining calls were refused in the tester's script.
+The release now names the expired callers, and the log decides. `test_release_keeps_a_caller_whose_reservation_is_being_committed` shows it.
 
 **Rejected.** A cancelled call could leave its reservation to expire. Near a limit, every interrupted fit would then delay the next check by 15 s, which is far more common than two calls with one id.
 

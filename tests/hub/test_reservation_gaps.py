@@ -169,6 +169,16 @@ def test_only_a_live_caller_keeps_a_reservation_that_others_release(network, is_
     assert bool(reserve_debits(network, other_id, {"later": 1})) != is_killed
 
 
+def test_release_keeps_a_caller_whose_reservation_is_being_committed(network):
+    other_id, rounds = network.request_id, integrate_model(network)
+    call = ReserveDebits(network.request_id, dict(rounds), DATASETS, caller_id=1)
+    network.call(call)
+    calls = replace(call, caller_id=2), replace(call, datasets=[])
+    for reply in [network.hub.start_call(network.rika, item) for item in calls]:
+        network.hub.loop.run_until_complete(reply)
+    assert reserve_debits(network, other_id, {"later": 1})
+
+
 def start_reusing_run(network, request_id, key, epsilon):
     run = replace(
         build_run(request_id, key, epsilon), reuse="allowed", deadline_milliseconds=60_000

@@ -172,8 +172,8 @@ class ReservationTable:
         silent_owners = tuple(sorted(set(map(get_owner, names)).intersection(call.silent_owners)))
         fields = caller.name, call.request_id, epsilons, names, call.rank, silent_owners
         command = ReserveRuns(*fields, caller_id=call.caller_id)
-        if not (names or self._has_other_live_caller(command)):
-            command = replace(command, caller_id=0)
+        if not names:
+            command = replace(command, expired_caller_ids=self._list_expired_callers(command))
         # Otherwise the submission is refused, with its precise cause.
         if state.requests.find_state(call.request_id) == "integrated":
             self._listings.find_request(caller, call.request_id)
@@ -199,14 +199,14 @@ class ReservationTable:
         rows, running = self._state.reservations.rows, self._state.runs.running
         return [run_id for run_id in command.epsilons if run_id in rows and run_id not in running]
 
-    def _has_other_live_caller(self, command: ReserveRuns) -> bool:
+    def _list_expired_callers(self, command: ReserveRuns) -> tuple[int, ...]:
         """A killed caller stays in caller_ids, and must not keep the reservation."""
         rows = self._state.reservations.rows
-        return any(
-            self._caller_ages.get(caller_id, 0.0) < RESERVATION_LEASE_SECONDS
-            for run_id in self._list_leased_ids(command)
-            for caller_id in rows[run_id].list_other_callers(command.caller_id)
-        )
+        caller_ids = {
+            key for item in self._list_leased_ids(command) for key in rows[item].caller_ids
+        }
+        ages = ((key, self._caller_ages.get(key, 0.0)) for key in sorted(caller_ids))
+        return tuple(key for key, age in ages if age >= RESERVATION_LEASE_SECONDS)
 
     def _needs_commit(self, command: ReserveRuns) -> bool:
         if not (run_ids := self._list_leased_ids(command)):

@@ -189,6 +189,8 @@ class ReserveRuns(Command, frozen=True):
     # None unless it is of a fit.
     spare_epsilons: EpsilonTotals | None = None
     caller_id: Count = 0
+    # For a release: the other callers that have not renewed for a whole lease.
+    expired_caller_ids: tuple[Count, ...] = ()
 
 
 class ExpireReservations(Command, frozen=True):

@@ -96,8 +96,11 @@ class ReservedRunTable:
             is_kept = datasets and (row.is_retry or run_id in self._runs.unfinished)
             if row.rank in ranks and is_own and not is_kept:
                 del rows[run_id]
-                if not datasets and caller_id and (others := row.list_other_callers(caller_id)):
-                    rows[run_id] = replace(row, caller_ids=others)
+                others = set(row.caller_ids) - {caller_id, *command.expired_caller_ids}
+                if not datasets and caller_id and others:
+                    rows[run_id] = replace(
+                        row, caller_ids=tuple(item for item in row.caller_ids if item in others)
+                    )
         items = command.epsilons.items() if datasets else ()
         epsilons = {run_id: item for run_id, item in items if not self._runs.find_entry(run_id)}
         if not epsilons.keys() <= known_rows.keys():
