@@ -24,7 +24,7 @@
 - [A browser test read the ledger before its run was debited](test-reads-ledger-before-the-run.md)
 - [A budget year opened up to 5 s late](year-opens-late.md)
 - [A call outlasted `timeout_seconds` while its connection was transferring](transfer-outlasts-timeout.md)
-- [A cancelled call releases the reservation of a concurrent call with its `fit_id` (open)](failed-call-releases-shared-reservation.md)
+- [A cancelled call released the reservation of a concurrent call with its `fit_id`](failed-call-releases-shared-reservation.md)
 - [A catalog's exact count had a wide interval, and a whole prefix an open one](catalog-intervals-too-wide.md)
 - [A catalog's replaced run was shown as its published one](replaced-catalog-run-seems-published.md)
 - [A change that was in force was refused if its hospital was restored during the call](repeated-change-refused-after-restore.md)
@@ -62,6 +62,7 @@
 - [A fit that continued after a restore of the hub left out a hospital that had paid for its earlier rounds](restored-fit-drops-hospital.md)
 - [A fit was paid twice after a closed tab, or after `run resume`](unseen-fit-is-paid-twice.md)
 - [A fit whose lease had expired went on without a check](expired-reservation-regains-rank.md)
+- [A fit's spare epsilon omitted a run that was admitted during its check](stale-spare-epsilon.md)
 - [A float with `,0` or `.000000` became another code](import-float-fraction.md)
 - [A follower with an expired certificate reported itself healthy](expired-follower-is-healthy.md)
 - [A formula after a semicolon or a tab reached a CSV file](csv-formula-after-separator.md)
@@ -135,6 +136,7 @@
 - [A mistyped date literal was NULL, so a charged run counted 0](invalid-date-literal.md)
 - [A model mixed two columns of one name, and accepted several rows per patient](model-accepts-ambiguous-rows.md)
 - [A model of 0.4 with second rows was charged, and gave no estimate](earlier-model-is-charged-without-estimate.md)
+- [A model's level did not match a double, and the fit was charged without an estimate](model-level-misses-double.md)
 - [A newer backup repeated a lost change over an acknowledged one](abandoned-change-is-repeated.md)
 - [A partial export was published without a check after empty disks](partial-import-after-empty-disks.md)
 - [A pasted parameter with a trailing space was paid for, and counted nobody](pasted-parameter-has-space.md)
@@ -171,7 +173,7 @@
 - [A removed hospital's import failed after 30 s](removed-hospital-cannot-import.md)
 - [A removed hub machine was elected after a restore, and brought back its old members](removed-machine-wins-after-restore.md)
 - [A repeated fit paid again if a list parameter had another order](fit-depends-on-list-order.md)
-- [A repeated plain run skips its wait for a fit (open)](repeated-run-skips-wait-for-fit.md)
+- [A repeated plain run skipped its wait for a fit](repeated-run-skips-wait-for-fit.md)
 - [A repeated relative margin planned a refinement that its own probe had made too costly](repeated-margin-forgets-probe.md)
 - [A repeated relative margin that had ended as `no_progress` paid for more steps](repeated-margin-without-progress-pays.md)
 - [A repeated submission computed a stored result again](stored-result-computed-again.md)
@@ -201,6 +203,7 @@
 - [A restored hospital kept the changes of a revoked certificate](restored-hospital-accepts-revoked-certificate.md)
 - [A restored hospital's fetch of its partials was late to show, and delayed runs](fetch-of-partials.md)
 - [A restored hub computed a run whose admission its backup held uncommitted, and passed `max_runs`](backup-commits-refused-admission.md)
+- [A restored hub confirmed a removal without a hospital that had new keys](rekeyed-hospital-is-not-awaited.md)
 - [A restored hub did not await a witness that had joined after its backup](new-witness-not-awaited.md)
 - [A restored hub discarded paid results that a hospital returned before their request](runs-returned-before-their-request.md)
 - [A restored hub forgot hospital removals and certificate revocations](hub-restore-forgets-removals.md)
@@ -210,6 +213,7 @@
 - [A restored hub refused every user, and its status showed no warning](closed-hub-had-no-health-warning.md)
 - [A restored hub replayed a removal that had been undone, and excluded the hospital from runs](replayed-removal-excludes-hospital.md)
 - [A restored hub served a delivery that its backup held uncommitted and its history had refused](backup-commits-refused-delivery.md)
+- [A resumed plain run takes the budget of a later fit (open)](resumed-run-takes-budget-of-fit.md)
 - [A resumed run released a value after its request had expired, or its cap was set to 0](resumption-ignores-expiry.md)
 - [A retry of excluded hospitals charged every hospital](retry-charges-every-hospital.md)
 - [A returned request with invented hospitals stopped a hub that had lost nothing](invented-hospitals-stop-the-hub.md)
@@ -286,9 +290,11 @@
 - [After a power loss of the hub, a partial that had been read was a plain reserve](provisional-partial-is-plain-reserve.md)
 - [After a power loss, a hospital gave up receipted records for a longer backup of the hub](rebooted-ledger-adopts-ended-history.md)
 - [After a reboot of the whole hub, an absent hospital blocked work even once it was removed](absent-hospital-after-hub-reboot.md)
+- [After a reboot or restore of the hub, an absent hospital failed margins and fits that were paid](absent-hospital-fails-paid-steps.md)
 - [After a reboot or restore of the hub, one absent hospital stopped every fit](absent-hospital-blocks-fits.md)
 - [After a recovery, the next import published a withheld column](recovery-keeps-wrong-schema.md)
 - [After a renewal, every run failed once the hub's old certificates expired](renewed-hub-certificate-unused.md)
+- [After a replacement of a researcher's keys, her fit always failed](new-partial-key-blocks-fit.md)
 - [After a researcher had replaced her key, resuming her run excluded healthy hospitals](resumption-keeps-revoked-signature.md)
 - [After a restart of the hub, a down hospital's plain runs block checked runs](restart-makes-plain-runs-block.md)
 - [After a restore, `group status` advised starting a removed machine](status-advises-removed-machine.md)
@@ -307,6 +313,7 @@
 - [After the loss of every disk, a hospital forgot its datasets while every check passed](total-loss-hides-datasets.md)
 - [After the upgrade from 0.4, a repeated relative margin paid for its refinements again](upgrade-repeats-margin-steps.md)
 - [An added identifier changed which tied row is first](added-identifier-changes-ties.md)
+- [An allowance of one run is as serial as 0, but limits no admission](small-allowance-has-no-admission-limit.md)
 - [An approval that the hospital had refused applied after a restore](refused-approval-applies-after-restore.md)
 - [An approval that was refused applied when a paused follower resumed](refused-approval-applies-later.md)
 - [An approval's preview ignored open fits, the paced share, the library cap and expiry](approval-preview-is-false.md)
@@ -329,6 +336,7 @@
 - [An import without --schema could switch to the default schema](import-default-schema.md)
 - [An import's duration, and the first run after it, showed whether a row had changed](equal-import-skips-work.md)
 - [An interrupted import blocked its own repetition](interrupted-import-keeps-its-space.md)
+- [An interrupted refinement called a repetition safe, although none could end it](interrupted-refinement-never-ends.md)
 - [An interval missed if noise moved its key between a union's branches](key-moves-between-union-branches.md)
 - [An old catalog stayed in force after a fast clock, or replaced a later one after a hub restore](catalog-ranked-by-wall-clock.md)
 - [An old double loss made a fit impossible to continue after a restore of the hub](old-loss-refuses-fit.md)
@@ -347,6 +355,7 @@
 - [At an epsilon above 50, noise alone could make a result say "biased"](bias-claim-at-small-scales.md)
 - [At epsilon 7, the interval of a total over many cells covered 25% of the time](small-noise-interval.md)
 - [Averages and windows over cells read empty public cells as 0](empty-cells-in-aggregates.md)
+- [Backups from both sides of an earlier restore elect no leader (open)](mixed-backups-block-restore.md)
 - [Before its recovery, a restored hospital listed the wrong data owners and refused a removal](restored-listing-is-stale.md)
 - [Below a FULL JOIN of cells, LIMIT and DISTINCT ON picked empty cells](full-join-fills-empty-cells.md)
 - [COALESCE of patient ids after two full joins lost patients](full-join-coalesce.md)
@@ -367,10 +376,13 @@
 - [Each restart allowed more late loads](restart-resets-load-padding.md)
 - [Empty founders founded a group again while its later voters still named the lost leader](suspected-leader-delays-contact.md)
 - [Envelopes of medium size formed a long report on a narrow link](medium-envelopes-form-long-reports.md)
+- [Envelopes waited for the hub's batch period at an allowance of 0](envelopes-waited-at-zero-allowance.md)
 - [Estimators accepted selected, repeated and overlapping rows](estimators-read-selected-or-repeated-rows.md)
 - [Estimators refused only after the charge, and refused valid limits and bins (partly open)](estimators-refuse-after-the-charge.md)
+- [Estimators understated the noise of a sum of cells](summed-cells-understate-noise.md)
 - [Every CSV import was refused under Python 3.11.2](csv-under-debian-python.md)
 - [Every replica refused a vouch that `group status` asked for](vouch-refused-for-added-replica.md)
+- [Fault tests with an allowance of 0 needed a fast disk](zero-allowance-tests-need-a-fast-disk.md)
 - [Five reported faults of the console remained after the first fixes](console-omits-state-and-noise.md)
 - [Fixes of the scheduler made other runs miss their deadlines](scheduler-regressions.md)
 - [Four tests failed by chance after unrelated changes](scenarios-depend-on-drawn-policy.md)
@@ -415,6 +427,7 @@
 - [One hub restore suspended 11 checker rules for a whole history](hub-restore-suspends-checker.md)
 - [One large result stopped the hub's archiving for good](archive-passes-message-limit.md)
 - [One late run reserved a default dataset's whole budget](late-run-reserves-whole-budget.md)
+- [One lost dataset kept the replaced rows of all others on disk](lost-dataset-keeps-replaced-rows.md)
 - [One ordinary burst inflated a statistic's padding for the year](inflated-padding.md)
 - [One patient could change how a segment stores a column (partly fixed)](patient-passes-storage-threshold.md)
 - [One patient's integer code decided whether a whole scan used an index](one-code-decides-index-use.md)
@@ -456,6 +469,7 @@
 - [Reading a paid result raised RecursionError](deep-output-plan.md)
 - [Reading an aggregate over a large join took over 3 GiB](join-result-memory.md)
 - [Recovered policies and removals of data owners never reached a restored hub](recovered-changes-not-resent.md)
+- [Refusals said "Nothing was charged" of a call that was charged](false-nothing-was-charged.md)
 - [Release 0.4 called itself 0.3.0](release-has-previous-version.md)
 - [Repeating an interrupted fit paid for it again, and a restored hub made an old fit look unfinished](repeated-fit-pays-twice.md)
 - [Replaced and unpublished rows stayed on disk](unused-rows-stay-on-disk.md)
@@ -477,8 +491,10 @@
 - [Six kinds of ordering were dropped or misbound](orderings.md)
 - [Stacking two counts with UNION ALL made them share the row bound](union-shares-sample.md)
 - [TRY_CAST kept values that do not fit its type](try-cast-keeps-large-values.md)
+- [Tests that depended on the machine's speed](tests-that-depend-on-speed.md)
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
 - [Tests that had been loosened](loosened-tests.md)
+- [The Library page omitted an approved catalog until its first run](library-omits-unpublished-catalog.md)
 - [The backup of a running node never succeeded once its state was large](slow-backup-never-succeeds.md)
 - [The blocking client was not thread-safe, and a callback could deadlock it](blocking-client-threads.md)
 - [The bound on memory omitted the lookup tables of each constant row](constant-join-table-memory.md)
@@ -489,12 +505,14 @@
 - [The console misstated the default escrow allowance](escrow-hint.md)
 - [The console offered reuse for a model, and charged in full](console-offers-reuse-for-fits.md)
 - [The date marker `00000000` made every number 0 NULL](import-zero-marker.md)
+- [The demo's catalog count was sometimes within its noise](demo-count-within-its-noise.md)
 - [The difference of two small groups' means had the interval (0, 0)](small-group-intervals.md)
 - [The estimate of sorts crashed the compiler, and limited distinct visits](sort-estimate-errors.md)
 - [The fault tests did not see an envelope whose slices and key used different connections](tap-misses-upload-key.md)
 - [The first checks after a restart of the hub missed each other](first-checks-after-restart.md)
 - [The first import of a local cluster had public storage thresholds](first-local-import-has-public-thresholds.md)
 - [The first run after an import showed whether any row had changed](equal-import-answers-faster.md)
+- [The guides' new listing of a data owner widened her to every dataset](relisted-owner-gains-datasets.md)
 - [The history checker dated an epoch at its fault](checker-dates-an-epoch-at-its-fault.md)
 - [The history checker excused too much](history-checker-excused-too-much.md)
 - [The history checker reported valid budget reads after a restore](checker-dates-first-policy-late.md)
@@ -507,6 +525,7 @@
 - [The intervals of `MAX` over cells and of a capped square missed their values (partly open)](extreme-intervals-miss.md)
 - [The keys of catalogs had no bound](catalog-keys-unbounded.md)
 - [The late-claim tests failed in about a quarter of their runs](late-claim-tests-depend-on-chance.md)
+- [The new import of a dataset of 0.1 kept the schema that had misread its codes](new-import-keeps-first-schema.md)
 - [The random checks missed kinds of fault, and three deliberate bugs](random-checks-miss-fault-kinds.md)
 - [The recovery of a removed hospital stopped the hub for 7 to 18 s](removed-hospital-recovery-stalls-hub.md)
 - [The repetition of a fit paid again after a round that every hospital had missed](failed-round-starts-new-fit.md)
@@ -532,6 +551,7 @@
 - [Two concurrent fits of one client each passed the check of the budgets](concurrent-fits-waste-rounds.md)
 - [Two excuses of the simulator outlasted the sync, and the tap accepted a key without its upload](simulated-excuses-outlast-sync.md)
 - [Two new limits stopped requests that 0.1 or 0.2 had approved](limits-stop-approved-requests.md)
+- [Two refusals about catalogs named a false cause](catalog-refusals-name-false-causes.md)
 - [Two removed hospitals reopened a restored hub that had lost a revocation](overlapping-removals-undo-a-revocation.md)
 - [Two separately bounded columns divide to 1.0 for 0.1 (open)](separately-bounded-columns.md)
 - [Two tests of the debit queue hung with an allowance of 0](debit-queue-tests-hang.md)
@@ -544,11 +564,13 @@
 - [Warnings used only the first hospital's schema](warnings-of-one-schema.md)
 - [What restores and strict release can still lose](exceptions-of-strict-release-and-restores.md)
 - [While one hospital was down, its open runs refused every margin and fit that named it](down-hospital-blocks-checked-runs.md)
+- [With `%X` in `date_format`, an import ignored the offset](locale-time-ignores-offset.md)
 - [With a detected cut-off, tables showed a small rate as 0.00](small-rate-shown-as-zero.md)
 - [With an allowance of 0, an overdue backlog made admitted runs late](overdue-backlog-delays-admitted-runs.md)
 - [With default settings, healthy hospitals missed the deadline in up to half of a burst's runs](burst-spends-timing-evidence.md)
 - [With many wide schemas, a hospital never answered after a change of leader](schemas-block-hub-session.md)
 - [With over 8,192 codes, blocks shrank to one patient](many-codes-shrink-blocks.md)
+- [With slim time zone files, an import applied the summer offset all year](slim-zone-files-shift-dates.md)
 - [With slow hub disks, one finished run blocked its hospital until that run's deadline](slow-hub-repeats-envelope.md)
 - [With the hub down, revoking several requests left some releasing](revoking-several-without-hub.md)
 - [With the hub down, the revocation of a pending request recorded nothing](pending-revocation-needs-hub.md)
