@@ -58,6 +58,9 @@ on a subquery's date, because the correlation left the condition `0 = 0`, which 
 That tester also got 0.843 for 0.783 with flags that are spelled `THEN 'Y' ELSE 'N'`, `THEN 0 ELSE 1` or `'died' = status`, which are now read too. It got 0.223 if the count only compared a stored date of death, and 0.843 if it tested a left-joined row's identifier.
 A date that every counted event compares is now an end, and so is a date of a joined row that a count looks for. The figures above are from before these corrections.
 
+A second independent model tester found that this refused a range of birth years after `LEFT JOIN patients`, since every date of that row became an end. If a count reads a date of the row, only the dates that it reads are now ends.
+It also found that a study's end on the joined last visit is refused if the time ends at that visit's discharge. That false refusal came with the rule for admissions, and was kept, since the rule ends a wrong answer. Joining the unfiltered table gives the same rows, and is accepted.
+
 **Open.** The proof relates two sets of rows only through their tests. So it misses a limit on rows that include the event's by another test, such as `IN ('died', 'transfer')` for the event `= 'died'`. Counting any overlap would
 refuse an index visit of `IN ('inpatient', 'emergency')` before a readmission, and was not built. It also misses a last row that `lead(...) IS NULL` selects, `last` equated with a second, filtered maximum or by `IS NOT DISTINCT FROM`, and a stored date that only one of several counted tests compares.
 `last <= death` is refused if the time does not read `death`. `died OR days >= 30` stays refused if a start can be within 30 days of the study's end, which is right: only those who die are then kept.

@@ -172,6 +172,16 @@ def test_a_date_of_the_patient_is_no_later_admission():
     assert estimate_table(ctes, "WHERE year(birthdate) <= 1960", "synthea")
 
 
+def test_a_counted_date_of_a_joined_row_makes_no_other_date_an_end():
+    ctes = """q AS (SELECT patient, min(start) AS first, max(start) AS last FROM encounters
+            GROUP BY 1),
+        p AS (SELECT birthdate, deathdate, first, last - first AS days,
+            deathdate IS NOT NULL AS died FROM q LEFT JOIN patients USING (patient))"""
+    assert estimate_table(ctes, "WHERE year(birthdate) BETWEEN 1940 AND 1960", "synthea")
+    with pytest.raises(InvalidRequestError, match="later time"):
+        estimate_table(ctes, "WHERE deathdate <= first + 900", "synthea")
+
+
 def test_a_date_that_the_only_event_compares_is_an_end():
     ctes = STORED_DEATHS[-1][1].replace("deathdate IS NOT NULL", "deathdate < first + 1825")
     assert estimate_table(ctes, "WHERE birthdate < first - 6570", "synthea")
@@ -289,3 +299,13 @@ def test_a_limit_on_an_end_of_another_spelling_is_refused(ctes, clause, schema_n
 @pytest.mark.xfail(strict=True, raises=InvalidRequestError, reason="no rule proves it")
 def test_a_last_visit_may_precede_the_death():
     assert estimate_table(LAST_VISIT, "WHERE death IS NULL OR last <= death")
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidRequestError, reason="no rule proves it")
+def test_a_last_discharge_may_repeat_the_window_of_its_admission():
+    ctes = """study AS (FROM visits WHERE admit_date <= DATE '2023-12-31'),
+        q AS (SELECT patient_id AS id, min(admit_date) AS start, max(admit_date) AS last
+            FROM study GROUP BY 1),
+        p AS (SELECT admit_date + length_of_stay - start AS days, discharge_status = 'died' AS died
+            FROM q JOIN study ON patient_id = id AND admit_date = last)"""
+    assert estimate_table(ctes, "")

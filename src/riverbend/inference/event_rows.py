@@ -66,11 +66,20 @@ def list_stored_dates(tests: Sequence[Expression], nodes: Iterable[Expression]) 
     compared = [_list_compared_dates(test) for test in tests]
     dates = [d for items in compared[:1] for d in items if all(d in other for other in compared)]
     counted = set(list_distinct_nodes(*tests))
+    dated_rows = {has_match for has_match, _ in _list_joined_dates(counted)}
+    for has_match, date in _list_joined_dates(nodes):
+        # If tests read a date of the row, its other dates are not the event's.
+        if (date if has_match in dated_rows else has_match) in counted:
+            dates.append(date)
+    return dates
+
+
+def _list_joined_dates(nodes: Iterable[Expression]) -> Iterator[tuple[Expression, Column]]:
+    """Yield each date of a left-joined row in nodes, after the test that the row exists."""
     for node in nodes:
         match node:
             case Operation("case", (has_match, Column() as date, Constant(None))):
-                dates += [date] if date.type == DATE and has_match in counted else []
-    return dates
+                yield from [(has_match, date)] if date.type == DATE else []
 
 
 def _list_compared_dates(node: Expression) -> list[Expression]:
