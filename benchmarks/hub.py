@@ -124,6 +124,15 @@ def _print_refusals(
     )
 
 
+def _read_thread_seconds(cluster: LocalCluster) -> dict[str, float]:
+    """Return the CPU time of the event loop's thread in each local replica of the hub."""
+    return {
+        name: int(Path(f"/proc/{pid}/task/{pid}/schedstat").read_text().split()[0]) / 1e9
+        for name in cluster.get_node_names(HUB_GROUP)
+        if (pid := cluster.get_pid(name))
+    }
+
+
 def _measure_bursts(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
     barrier, (shard_index, shard_count) = options.build_barrier(arguments), arguments.shard
     hospitals = cluster.hospitals[shard_index::shard_count]
@@ -176,8 +185,12 @@ def _measure_bursts(cluster: LocalCluster, arguments: argparse.Namespace) -> Non
                 for index in range(count)
             ]
             time.sleep(max(0, start_time - time.time()))
-            before = sample_processes(cluster, names)
+            before, thread_seconds = sample_processes(cluster, names), _read_thread_seconds(cluster)
             concurrent.futures.wait(submissions)
+            thread_costs = [
+                f"{name} {(seconds - thread_seconds[name]) / len(runs) * 1000:.3f}"
+                for name, seconds in _read_thread_seconds(cluster).items()
+            ]
             cpu_seconds = subtract_samples(sample_processes(cluster, names), before)
             if barrier:
                 # Other shards may still await these owners.
@@ -185,16 +198,20 @@ def _measure_bursts(cluster: LocalCluster, arguments: argparse.Namespace) -> Non
             is_finished.set()
             results = [result for future in submissions for result in future.result()]
             latencies = [math.inf if refusals else seconds for seconds, refusals in results]
-            report_count = sum(future.result() for future in answers)
+            verdict_durations = [seconds for future in answers for seconds in future.result()]
             print(f"burst {burst_index + 1}: {describe_durations(latencies)}")
             print(
                 f"  {len(runs)} runs, {sum(len(run.datasets) for run in runs)} answers in "
-                f"{report_count} reports, "
+                f"{len(verdict_durations)} reports, "
                 f"{sum(len(run.datasets) * value_counts[run.request_id] for run in runs):,} values"
             )
             if refused := [result for result in results if result.refusals]:
                 _print_refusals(refused, arguments.owner_rate, traffic.deadline_seconds)
+            print(f"  from an envelope to its verdict: {describe_durations(verdict_durations)}")
             print(f"  {describe_cpu(cpu_seconds)}")
+            if thread_costs:
+                leader = cluster.find_leader(HUB_GROUP).name
+                print(f"  thread ms per run: {', '.join(thread_costs)}; {leader} leads")
     print(describe_memory(cluster))
 
 

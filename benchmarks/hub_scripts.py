@@ -40,6 +40,7 @@ _TIMEOUT_SECONDS = 120.0
 # The size of a signed partial without its values, and that of a debit's ledger record.
 _PARTIAL_OVERHEAD_BYTES = 640
 _RECORD_BYTES = 360
+_MAX_RUN_BYTES = 2**20
 
 
 class Refusal(NamedTuple):
@@ -81,7 +82,9 @@ class ScriptedOwner:
         self._answers: list[hub_calls.Answer] = []
         self._has_answers = asyncio.Event()
         self._session, self._report_numbers = 0, itertools.count(1)
-        self._records_version = self.report_count = 0
+        self._records_version = 0
+        # For each report with envelopes, the seconds until its verdicts arrived.
+        self.verdict_durations: list[float] = []
 
     async def _call_hub(self, call: Call[Reply]) -> Reply:
         return await self._hub.call(call, _TIMEOUT_SECONDS)
@@ -91,10 +94,11 @@ class ScriptedOwner:
         self._report_numbers = itertools.count(1)
 
     async def _send_report(self, **fields: Any) -> None:
-        number = next(self._report_numbers)
-        await self._call_hub(
-            hub_calls.Report(self._session, budgets=self._budgets, number=number, **fields)
-        )
+        number, sent_at = next(self._report_numbers), time.monotonic()
+        report = hub_calls.Report(self._session, budgets=self._budgets, number=number, **fields)
+        await self._call_hub(report)
+        if report.answers:
+            self.verdict_durations.append(time.monotonic() - sent_at)
 
     async def _pull_work(self, run_sequence: int, integration_sequence: int) -> hub_calls.Work:
         pull = hub_calls.PullWork(
@@ -136,9 +140,14 @@ class ScriptedOwner:
             if work.network_records:
                 self._records_version = work.network_records.version
             self._hub.prefer_address(work.preferred_address)
-            for open_run in work.runs:
-                run_sequence = open_run.sequence
-                run = decode(open_run.run.payload, RunDocument)
+            sequences = (item.sequence for item in (*work.runs, *work.deferred_runs))
+            run_sequence = max(sequences, default=run_sequence)
+            signed_runs = [open_run.run for open_run in work.runs]
+            for deferred_run in work.deferred_runs:
+                call = hub_calls.FetchRunRecords([deferred_run.run_id], False, _MAX_RUN_BYTES)
+                signed_runs += [record.run for record in await self._call_hub(call) if record]
+            for signed in signed_runs:
+                run = decode(signed.payload, RunDocument)
                 run_id = run.compute_id()
                 partial = _build_partial(run_id, self._name, value_counts[run.request_id])
                 self._answers.append(hub_calls.Answer(run_id, "", partial, bytes(32), "0" * 16))
@@ -157,7 +166,6 @@ class ScriptedOwner:
                 answers, self._answers = self._answers[:answer_count], self._answers[answer_count:]
                 if not self._answers:
                     self._has_answers.clear()
-                self.report_count += 1
                 receipt = self._wrap_payload(bytes(_RECORD_BYTES * len(answers)))
                 report = self._send_report(receipt=receipt, answers=answers)
                 await asyncio.gather(report, asyncio.sleep(answer_count / self._runs_per_second))
@@ -178,8 +186,8 @@ async def answer_runs(
     value_counts: Mapping[str, int],
     round_trip_seconds: float,
     runs_per_second: float,
-) -> int:
-    """Play hospitals until is_finished is set. Return the number of reports."""
+) -> list[float]:
+    """Play hospitals until is_finished is set. Return the duration of each report in seconds."""
     owners = [ScriptedOwner(directory, name, runs_per_second) for name in hospitals]
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(o.answer_runs(value_counts, round_trip_seconds)) for o in owners]
@@ -188,7 +196,7 @@ async def answer_runs(
             task.cancel()
     for owner in owners:
         owner.close()
-    return sum(owner.report_count for owner in owners)
+    return [seconds for owner in owners for seconds in owner.verdict_durations]
 
 
 def sign_run(credentials: Credentials, run: PlannedRun) -> tuple[RunDocument, Signed]:
