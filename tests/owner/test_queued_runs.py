@@ -79,7 +79,7 @@ def start_run(snapshot_id, snapshot_ids, replies, slots=None):
     code = mock.Mock(get_request=lambda *_: SimpleNamespace(code_digest=CODE_DIGEST))
     peers = mock.Mock(list_peers=list, list_replicas=list)
     driver = ComputeDriver(state, commands.append, code, workers, peers, snapshots)
-    run = SimpleNamespace(request_id="request", researcher="rika", parameters={})
+    run = mock.Mock(request_id="request", researcher="rika", parameters={})
     task = tasks.ComputePartials(DATASET, snapshot_id, ["run"], b"")
     call = driver.compute_partial(task, run, asyncio.get_running_loop().time() + 60)
     return driver, asyncio.create_task(call), commands

@@ -24,6 +24,7 @@ from riverbend.system.configuration import NodeConfig, load_config
 from riverbend.system.core_dumps import disable_core_dumps
 from riverbend.system.monitoring import configure_logging
 from riverbend.system.processes import ForkServer, send_descriptors, serve_forks
+from riverbend.system.tracing import configure_tracing
 from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection
 from riverbend.transport.sockets import attach_socket
@@ -126,6 +127,7 @@ def run_template(set_up_child: ChildSetup) -> NoReturn:
     Credentials(config)
     prepare_decoders()
     streams = serve_forks()
+    configure_tracing(config.trace_directory, config.name)
     try:
         uvloop.run(serve())
     except BaseException:

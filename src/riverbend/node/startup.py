@@ -15,6 +15,7 @@ from riverbend.system.errors import InvalidRequestError, RiverbendError
 from riverbend.system.files import try_lock_file
 from riverbend.system.monitoring import configure_logging
 from riverbend.system.processes import ForkServer
+from riverbend.system.tracing import configure_tracing
 
 _logger = logging.getLogger(__name__)
 
@@ -34,6 +35,7 @@ def run_node(class_name: str, child_module: str) -> None:
         config_path = str(Path(sys.argv[1]).absolute())
         config = load_config(config_path, NodeConfig)
         configure_logging(config.name)
+        configure_tracing(config.trace_directory, config.name)
         # Each client has a connection, and a login shell allows only 1,024 descriptors.
         _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))

@@ -69,6 +69,10 @@ class NodeConfig(IdentityFiles, frozen=True, kw_only=True, forbid_unknown_fields
     shares_cores: bool = False
     # host:port of the HTTP endpoints /metrics and /health. Empty disables them.
     metrics_address: str = ""
+    # Where the node records when each run passes each step, for `python -m benchmarks.phases`.
+    # Empty disables that, because a trace grows without a limit and has unpadded scan times. Set it
+    # while finding out why runs are slow (journal/time-table-0.5.md).
+    trace_directory: str = ""
     # The hub refuses a run while one of its owners, or its researcher, has this many open runs.
     # It refuses earlier if an owner's measured speed would make the run late.
     max_open_runs_per_owner: int = 20_000
@@ -135,6 +139,7 @@ _PATH_FIELDS = (
     "result_directory",
     "data_directory",
     "witness_directory",
+    "trace_directory",
 )
 ConfigType = TypeVar("ConfigType", NodeConfig, Profile)
 

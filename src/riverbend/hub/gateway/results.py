@@ -16,6 +16,7 @@ from riverbend.protocol import hub_calls
 from riverbend.protocol.closures import DELIVERED, PENDING, RunRecord
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.system.errors import ConflictError, NotFoundError, RiverbendError, UnavailableError
+from riverbend.system.tracing import record_step
 from riverbend.transport.identity import Credentials, Identity
 
 
@@ -99,6 +100,8 @@ class ResultReader:
         """Return the RunStatus of run, whose partials are read once the connection has room."""
         has_result = run.phase == Phase.FINAL or is_provisional
         items = run.partials if has_result and not omits_partials else []
+        if has_result:
+            record_step("closed", [run.id])
         answers = run.answers
         if run.phase == Phase.CLOSED:
             # An exclusion at the deadline is final only with the closure's signature.

@@ -27,6 +27,7 @@ from riverbend.system.errors import (
     PermissionDeniedError,
     RiverbendError,
 )
+from riverbend.system.tracing import record_step
 from riverbend.transport.identity import Identity
 
 _REASSESSMENT_SECONDS = 0.1
@@ -127,6 +128,7 @@ class RunApi:
         """Answer SubmitRun, whose signature has been verified."""
         started_at = self._loop.time() - call.waited_milliseconds / 1000
         document = decode(call.run.payload, RunDocument)
+        record_step("received", map(RunDocument.compute_id, [document]))
         await self._link.check_caller(caller)
         limits = (await self._requests.load_request(caller, document.request_id)).limits
         signed = call.run
@@ -169,6 +171,7 @@ class RunApi:
             ):
                 break
             await asyncio.sleep(_REASSESSMENT_SECONDS)
+        record_step("admitted", [admission.run_id])
         await self._accept_run(caller, admission.run_id, found)
         resumption = hub_calls.ResumeRun(admission.run_id, True, call.omits_partials, call.run)
         return await self._resume_run(caller, resumption, found)

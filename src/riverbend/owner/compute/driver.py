@@ -47,6 +47,7 @@ from riverbend.storage.array_groups import count_nominal_bytes
 from riverbend.system.errors import NeedsImportError, RiverbendError, UnavailableError
 from riverbend.system.futures import complete_future
 from riverbend.system.timers import Timer
+from riverbend.system.tracing import record_step
 
 # The name under which work that no run has asked for shares the workers.
 BACKGROUND_RESEARCHER = ""
@@ -254,7 +255,7 @@ class ComputeDriver:
         array_groups = tuple(self._limits[key].array_groups)
         task = replace(task, array_groups=array_groups, publication_id=key.publication_id)
         fields = run.researcher, arrival_time, deadline, key.snapshot_id
-        work = Work(task, *fields, statistic, encode(run.parameters))
+        work = Work(task, *fields, statistic, encode(run.parameters), run_id=run.compute_id())
         candidate: Candidate = await self._run_dataset_work(work, run.request_id, task.dataset)
         self._last_run_time = self._loop.time()
         return candidate
@@ -499,6 +500,10 @@ class ComputeDriver:
 
     def _start_attempt(self, attempt: Attempt) -> None:
         replica, worker_index = attempt.worker
+        worker_count = len(self._schedule.workers)
+        record_step(
+            "started", attempt.iterate_run_ids(), job_id=id(attempt), worker_count=worker_count
+        )
         try:
             if replica:
                 body = encode(tasks.RunTask(worker_index, attempt.task))
@@ -519,6 +524,14 @@ class ComputeDriver:
                 outcome = UnavailableError(str(error))
             except RiverbendError as error:
                 outcome = error
+        if isinstance(outcome, tasks.Computed):
+            record_step(
+                "scanned",
+                attempt.iterate_run_ids(),
+                job_id=id(attempt),
+                cpu_seconds=outcome.cpu_seconds or outcome.counted_seconds,
+                scan_seconds=outcome.wall_seconds,
+            )
         # With the loop's rounded time, the padding would not cancel a fraction of a millisecond.
         self._scheduler.finish_attempt(attempt, outcome, time.monotonic())
         if isinstance(outcome, UnavailableError):

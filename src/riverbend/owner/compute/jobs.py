@@ -7,6 +7,7 @@ Attempt   one execution of a job on one worker
 """
 
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -43,6 +44,7 @@ class Work:
     parameters: bytes = b""
     required_worker: WorkerId | None = None
     has_ended: bool = False
+    run_id: str = ""
 
 
 @dataclass(slots=True, eq=False)
@@ -148,6 +150,10 @@ class Attempt:
     # Its scan's noised CPU time if one was drawn, and how long the two show that the scan waited.
     noised_cpu_seconds: float = math.inf
     min_wait_seconds: float = 0.0
+
+    def iterate_run_ids(self) -> Iterator[str]:
+        """Yield the ids of the runs that the attempt computes."""
+        return (work.run_id for work in self.job.works)
 
     def may_be_interrupted(self) -> bool:
         """Tell whether a noised time passes a limit. Its result then never counts."""

@@ -19,6 +19,7 @@ from riverbend.owner.compute.padding.padder import Padder
 from riverbend.owner.compute.retries import Retries, get_compilation_seconds
 from riverbend.owner.compute.schedule import Schedule
 from riverbend.system.errors import RiverbendError
+from riverbend.system.tracing import record_step
 
 # On contended cores every commit takes a core from a scan, so releases are collected for this long
 # or up to this count.
@@ -77,6 +78,7 @@ class Scheduler:
         if not self._has_pending_work:
             self._progress_time = now
         for attempt, outcome in self._padder.pop_ended_attempts(now):
+            record_step("freed", attempt.iterate_run_ids(), job_id=id(attempt))
             self._end_attempt(attempt, outcome)
         schedule.idle_times = {
             worker: time

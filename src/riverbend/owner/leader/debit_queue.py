@@ -26,6 +26,7 @@ from riverbend.protocol.encoding import encode
 from riverbend.system.errors import RiverbendError
 from riverbend.system.futures import discard_outcome
 from riverbend.system.timers import TIMER_RESOLUTION_SECONDS, Timer
+from riverbend.system.tracing import record_step
 
 # No researcher waits for a settlement, so it can wait for the next hold:
 # for the first duration, or for the second while runs are being computed.
@@ -370,6 +371,7 @@ class DebitQueue:
             commands or settle.verdicts or settle.unsent_envelopes or settle.run_records or is_ahead
         ):
             return
+        record_step("proposed", (queued.hold.terms.run_id for queued in holds))
         try:
             results = await commit_command(self._replica, DebitBatch(settle, commands))
         except RiverbendError:
@@ -377,6 +379,7 @@ class DebitQueue:
             results = [release.NOT_READY] * len(holds)
             self._schedule_settlement()
         else:
+            record_step("held", (queued.hold.terms.run_id for queued in holds))
             # Nobody asks the hub for a record again, so it stays queued until it is committed.
             for run_id, record in settle.run_records.items():
                 if self.run_records.get(run_id) is record:

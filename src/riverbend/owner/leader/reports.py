@@ -22,6 +22,7 @@ from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.hub_calls import REPORT_INTERVAL_SECONDS, Answer, Outcome, OwnerLoad, Report
 from riverbend.system.errors import UnavailableError
 from riverbend.system.timers import TIMER_RESOLUTION_SECONDS, Timer
+from riverbend.system.tracing import record_step
 from riverbend.transport.group import Affinity
 
 _MAX_PARTIAL_BYTES, _MAX_CLAIM_COUNT = 2 * 2**20, 4096
@@ -388,6 +389,7 @@ class ReportStream:
                 else:
                     claims[position] = Answer(claim.run_id)
         sender.record_sent(sent_positions)
+        record_step("sent", (claims[position].run_id for position in sent_positions))
         answers = [
             replace(item, partial=b"") if item.upload_key else item for item in claims.values()
         ]
@@ -407,6 +409,7 @@ class ReportStream:
             affinity=Affinity(self._uploader.find_gateway(next(keyed_ids, ""))),
         )
         self._link.record_answer(sent_at)
+        record_step("accepted", (claims[position].run_id for position in sent_positions))
         is_overloaded = self._link.get_time() - sent_at > _OVERLOAD_SECONDS
         self._extra_window_size = 0 if is_overloaded else self._link.window_size - 1
         return outcomes[len(report.answers) :]

@@ -44,6 +44,7 @@ from riverbend.system.errors import (
     UnavailableError,
 )
 from riverbend.system.retries import retry_while_unavailable
+from riverbend.system.tracing import record_step
 from riverbend.transport.identity import Credentials
 
 _logger = logging.getLogger(__name__)
@@ -128,6 +129,7 @@ class RunServer:
         datasets = [dataset for dataset in run.datasets if get_owner(dataset) == hospital]
         if len(datasets) == 1 and run_id not in self._run_ids and deadline > self._link.get_time():
             self._run_ids.add(run_id)
+            record_step("pulled", [run_id])
             self._queue.expects_holds = True
             previous_id, previous_retry_id, *_ = *run.list_previous_ids(), "", ""
             terms = RunTerms(
@@ -358,4 +360,6 @@ class RunServer:
         task = tasks.ComputePartials(dataset, snapshot_id, [offer.signed], state.noise_secret)
         if plan := offer.terms.plan:
             task = replace(task, draw_epsilons={offer.terms.run_id: plan.epsilon})
-        return await self._compute.compute_partial(task, offer.run, offer.deadline)
+        candidate = await self._compute.compute_partial(task, offer.run, offer.deadline)
+        record_step("computed", [offer.terms.run_id])
+        return candidate
