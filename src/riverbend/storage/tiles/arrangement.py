@@ -1,0 +1,64 @@
+"""Assigns patients to the lanes of tiles, so that one patient changes few tiles.
+
+Light patients with similar row counts form a class. Each class starts a new tile, and its order is
+a secret, uniform permutation. Adding a patient to such an order is distributed like appending her
+and exchanging her with a uniformly drawn member. So for each order without her there is an equally
+likely one with her that differs in at most two tiles, both of her class. Without the permutation,
+or without the new tile, she would shift every later patient to another lane.
+
+Heavy patients are in ascending order of their row counts. Their tiles take a fixed time.
+"""
+
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from riverbend.storage.sorting import mark_changes, sort_rows
+from riverbend.storage.tiles.tile_set import LANE_COUNT, LIGHT_ROW_LIMIT
+
+# The row counts of a class agree in this many leading bits, so a lane is under 1/8 empty.
+_CLASS_BIT_COUNT = 4
+
+
+class Arrangement(NamedTuple):
+    """A member is one patient in one partition."""
+
+    # Per lane of each tile: its member's index, or the number of members if it has none.
+    members: NDArray[Any]
+    # As the array PARTITIONS_NAME.
+    partition_bounds: NDArray[Any]
+
+
+def arrange_members(
+    row_counts: Sequence[NDArray[Any]],
+    partitions: NDArray[Any],
+    partition_count: int,
+    secret_ranks: NDArray[Any],
+) -> Arrangement:
+    """All arrays are per member, and row_counts is by table. secret_ranks orders each class."""
+    total_counts = np.sum(row_counts, axis=0)
+    is_heavy = np.max(row_counts, axis=0) > LIGHT_ROW_LIMIT
+    regions = 2 * partitions.astype(np.int64) + is_heavy
+    classes = np.where(is_heavy, 0, _classify_row_counts(total_counts))
+    classes += regions << int(classes.max(initial=0)).bit_length()
+    order = sort_rows([classes, np.where(is_heavy, total_counts, secret_ranks)])
+    first_members = np.flatnonzero(mark_changes(classes.take(order)))
+    sizes = np.diff(first_members, append=len(order))
+    first_tiles = np.append(0, (-(-sizes // LANE_COUNT)).cumsum())
+    # A class's empty lanes come first, beside the smallest of heavy patients.
+    shifts = LANE_COUNT * first_tiles[1:] - sizes - first_members
+    members = np.full(LANE_COUNT * first_tiles[-1], len(order))
+    members[np.arange(len(order)) + np.repeat(shifts, sizes)] = order
+    class_regions = regions.take(order.take(first_members))
+    first_classes = np.searchsorted(class_regions, np.arange(2 * partition_count + 1))
+    return Arrangement(members, first_tiles.take(first_classes).astype("<u4"))
+
+
+def _classify_row_counts(row_counts: NDArray[Any]) -> NDArray[Any]:
+    """Return each count's class, which ascends with it."""
+    counts = np.arange(row_counts.max(initial=0) + 1)
+    shifts = np.maximum(np.frexp(counts)[1] - _CLASS_BIT_COUNT, 0)
+    classes: NDArray[Any] = (counts >> shifts) + (shifts << _CLASS_BIT_COUNT - 1)
+    return classes.take(row_counts)

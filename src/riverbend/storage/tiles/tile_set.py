@@ -1,0 +1,68 @@
+"""The arrays of one segment in one tile layout, as compiled scans read them.
+
+A tile has LANE_COUNT lanes, each with one patient or none. For each table it has as many steps as
+its patients have rows at most, and step j holds row j of each of them, in `_ordinal` order. A
+patient has the same tile and lane in all tables, and a tile may have no steps in a table. A slot
+is one lane of one step, and has the index step * LANE_COUNT + lane. Codes are as in format.py.
+
+    seeds           16 bits, per lane of each tile: the patient's seed, or 0
+    partitions      32 bits, two per partition and one more: its first light and first heavy tile
+    TABLE/offsets   32 bits, per tile and one more: the tile's first step
+    TABLE/#present  bitmap, per slot: set if the slot has a row. Those are a lane's first steps.
+    TABLE/NAME      get_bit_width(value_count) bits, per slot: the code, if plane_count is 0
+    TABLE/NAME#B    bitmap, per slot: bit B of the codes of any other column
+
+A bitmap is one 32-bit word per step, whose bit i is lane i. A slot without a row has the code 0.
+Every column is dense, and the month column is left out. Each array starts at a multiple of
+ARRAY_ALIGNMENT bytes, and is followed by at least FILE_PADDING readable bytes.
+
+A patient is heavy in a partition if she has over LIGHT_ROW_LIMIT rows of a table there. So a light
+tile has at most that many steps in each table, and a heavy one at most its patient_row_limit.
+"""
+
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+from numpy.typing import NDArray
+
+from riverbend.storage.format import StoredColumn
+
+LANE_COUNT = 32
+LIGHT_ROW_LIMIT = 512
+SEEDS_NAME, PARTITIONS_NAME = "seeds", "partitions"
+
+
+def get_offsets_name(table: str) -> str:
+    """Return the name of the array with each tile's first step in table."""
+    return f"{table}/offsets"
+
+
+def get_presence_name(table: str) -> str:
+    """Return the name of the bitmap of the slots that have a row of table."""
+    # No column's name can start with the number sign.
+    return f"{table}/#present"
+
+
+def list_column_array_names(table: str, column: StoredColumn) -> list[str]:
+    """Return the name of the array of a column's codes, or of its planes from the lowest bit."""
+    name = f"{table}/{column.name}"
+    return [f"{name}#{bit}" for bit in range(column.plane_count)] or [name]
+
+
+class TileRanges(NamedTuple):
+    """The tiles of one partition. Their numbers are private."""
+
+    light: range
+    heavy: range
+
+
+@dataclass(frozen=True)
+class TileSet:
+    """In a worker, arrays has only those of the chunks that its node has sent."""
+
+    arrays: dict[str, NDArray[Any]] = field(default_factory=dict)
+
+    def locate_partition(self, partition: int = 0) -> TileRanges:
+        """Return the tiles of partition. The base layout has only partition 0."""
+        first_light, first_heavy, end = self.arrays[PARTITIONS_NAME][2 * partition :][:3].tolist()
+        return TileRanges(range(first_light, first_heavy), range(first_heavy, end))

@@ -1,0 +1,159 @@
+import collections
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from riverbend.engine.synthetic import create_synthetic_snapshot
+from riverbend.model.schema import load_schema
+from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.tiles.arrangement import arrange_members
+from riverbend.storage.tiles.builder import build_tile_set
+from riverbend.storage.tiles.layouts import list_tile_layouts
+from riverbend.storage.tiles.tile_set import (
+    LANE_COUNT,
+    LIGHT_ROW_LIMIT,
+    get_offsets_name,
+    get_presence_name,
+    list_column_array_names,
+)
+from riverbend.storage.writer import write_snapshot
+from tests.data.samples import SCHEMA, generate_table
+
+
+def write_visits(directory, row_counts, **options):
+    """Return a snapshot in which patient i has row_counts[i] rows."""
+    table = generate_table(max(sum(row_counts), 1)).slice(0, sum(row_counts))
+    table = table.set_column(
+        0, "patient_id", pa.array(np.repeat(np.arange(len(row_counts)), row_counts))
+    )
+    return open_snapshot(
+        directory / write_snapshot(table.to_batches(), SCHEMA, directory, **options)
+    )
+
+
+def unpack_lanes(words):
+    return np.unpackbits(words.view(np.uint8), bitorder="little").astype(np.int64)
+
+
+def read_tiled_patients(snapshot, layout, tile_set, tiles):
+    """Count each (seed, rows of each table) in tiles, and check the slots without a row."""
+    lanes = [[] for _ in range(len(tiles) * LANE_COUNT)]
+    for name, column_names in layout.tables:
+        columns = []
+        for column in map(snapshot.get_table(name).columns.get, column_names):
+            arrays = [tile_set.arrays[item] for item in list_column_array_names(name, column)]
+            planes = (unpack_lanes(array) << bit for bit, array in enumerate(arrays))
+            columns.append(sum(planes) if column.plane_count else arrays[0].astype(np.int64))
+        slots = np.stack(columns, axis=1).reshape(-1, LANE_COUNT, len(columns))
+        present = unpack_lanes(tile_set.arrays[get_presence_name(name)]).reshape(-1, LANE_COUNT)
+        assert not slots[present == 0].any()
+        offsets = tile_set.arrays[get_offsets_name(name)]
+        for index, tile in enumerate(tiles):
+            counts = present[offsets[tile] : offsets[tile + 1]].sum(axis=0)
+            assert counts.max() == offsets[tile + 1] - offsets[tile]
+            for lane, count in enumerate(counts):
+                rows = slots[offsets[tile] :][:count, lane].tolist()
+                lanes[index * LANE_COUNT + lane].append(tuple(map(tuple, rows)))
+    seeds = tile_set.arrays["seeds"][tiles.start * LANE_COUNT : tiles.stop * LANE_COUNT].tolist()
+    pairs = zip(seeds, lanes, strict=True)
+    return collections.Counter((seed, *tables) for seed, tables in pairs if any(tables))
+
+
+def read_stored_patients(snapshot, segment_index, layout):
+    """Return the same from the rows, by partition."""
+    patients = collections.defaultdict(lambda: collections.defaultdict(list))
+    seeds = snapshot.segments[segment_index].read_array("seeds").tolist()
+    for name, column_names in layout.tables:
+        table = snapshot.get_table(name)
+        segment = table.segments[segment_index]
+        codes = [segment.read_codes(table.columns[item]).tolist() for item in column_names]
+        owners = np.repeat(np.arange(len(seeds)), np.diff(segment.read_array("offsets"))).tolist()
+        for patient, row in zip(owners, zip(*codes, strict=True), strict=True):
+            partition = 0
+            if column := table.columns.get(layout.index_column):
+                code = row[column_names.index(column.name)]
+                if code == column.value_count:
+                    continue
+                value = column.dictionary[code] if column.dictionary else code + column.minimum
+                partition = layout.find_partition([value])
+            patients[partition, patient][name].append(row)
+    result = collections.defaultdict(collections.Counter)
+    for (partition, patient), rows in patients.items():
+        result[partition][seeds[patient], *(tuple(rows[name]) for name, _ in layout.tables)] += 1
+    return result
+
+
+def check_all_layouts(snapshot):
+    for layout in list_tile_layouts(snapshot.schema):
+        for segment_index in range(len(snapshot.segments)):
+            tile_set = build_tile_set(snapshot, segment_index, layout)
+            expected = read_stored_patients(snapshot, segment_index, layout)
+            assert all(
+                array.ctypes.data % 64 == 0 for array in tile_set.arrays.values() if len(array)
+            )
+            for partition in range(layout.count_partitions()):
+                light, heavy = (
+                    read_tiled_patients(snapshot, layout, tile_set, tiles)
+                    for tiles in tile_set.locate_partition(partition)
+                )
+                assert light + heavy == expected[partition]
+                assert all(max(map(len, tables)) <= LIGHT_ROW_LIMIT for _, *tables in light)
+                assert all(max(map(len, tables)) > LIGHT_ROW_LIMIT for _, *tables in heavy)
+
+
+@pytest.mark.parametrize(
+    "row_counts",
+    [[1], [3] * 32, [1] * 70 + [2] * 33 + [16, 17, 18, 511, 512, 513, 2_000], [513, 600] * 17],
+    ids=["one row", "one tile", "mixed", "only heavy"],
+)
+def test_tiles_hold_every_row_once_and_in_order(tmp_path, row_counts):
+    check_all_layouts(write_visits(tmp_path, row_counts, segment_row_count=12_000))
+
+
+def test_tables_share_one_order_of_patients(tmp_path):
+    snapshot_id = create_synthetic_snapshot(load_schema("omop"), 3_000, 1, tmp_path)
+    check_all_layouts(open_snapshot(tmp_path / snapshot_id))
+
+
+def test_order_follows_from_the_key(tmp_path):
+    snapshot, layout = write_visits(tmp_path, [2] * 100), list_tile_layouts(SCHEMA)[0]
+    first, second, third = (
+        build_tile_set(snapshot, 0, layout, key).arrays["seeds"].tolist()
+        for key in (b"a", b"a", b"b")
+    )
+    assert first == second != third
+
+
+@pytest.mark.parametrize("row_count", [1, 5, 100, LIGHT_ROW_LIMIT, LIGHT_ROW_LIMIT + 1])
+def test_one_patient_changes_only_the_tiles_of_her_class(row_count):
+    def list_tiles(count):
+        members, bounds = arrange_members([row_counts[:count]], np.zeros(count), 1, ranks[:count])
+        tiles = members.reshape(-1, LANE_COUNT)[: bounds[1]]
+        return {tuple(np.where(tile < count, tile, -1)) for tile in tiles}
+
+    random = np.random.default_rng(row_count)
+    row_counts = np.append(np.minimum(random.zipf(1.5, 20_000), 2_000), row_count)
+    # With the lowest rank she takes an empty lane, as before the exchange of the argument.
+    ranks = np.append(1 + random.permutation(20_000), 0)
+    without_her, with_her = list_tiles(20_000), list_tiles(20_001)
+    assert len(with_her - without_her) == (row_count <= LIGHT_ROW_LIMIT)
+    assert len(without_her - with_her) <= (row_count <= LIGHT_ROW_LIMIT)
+
+
+def test_partition_is_found_only_if_it_has_all_admitted_rows():
+    _, by_category, by_letter, by_type, by_listed_types = list_tile_layouts(SCHEMA)
+    partition = by_category.find_partition(["E11"])
+    assert partition is not None
+    assert by_category.find_partition(["E11.9"], ["E11", "E11."]) == partition
+    assert by_category.find_partition(prefixes=["E1"]) is None
+    assert by_category.find_partition(["E11", "E10"]) is None
+    assert by_letter.find_partition(["E10"], ["E1"]) == by_letter.assign_partition("E11.9")
+    assert by_letter.find_partition(prefixes=[""]) is None
+    assert by_type.find_partition(["inpatient"]) == 1
+    assert by_type.find_partition(prefixes=["inpatient"]) is None
+    assert by_type.find_partition(["inpatient", "emergency"]) is None
+    assert by_listed_types.find_partition(["inpatient", "emergency"]) == 0
+    assert by_listed_types.find_partition(["inpatient", "outpatient"]) is None
+    assert by_type.has_columns({"visits": ["age", "visit_type"]})
+    assert not by_type.has_columns({"visits": ["hba1c"]})
