@@ -35,6 +35,8 @@ class Outcome(msgspec.Struct, kw_only=True):
     state: str = "error"
     error: str = ""
     run_id: str = ""
+    # The Unix time of the scheduled submission.
+    submitted_at: float = 0.0
     # The load generator's own delay, which the other two durations include.
     lag_seconds: float = 0.0
     admission_seconds: float = 0.0
@@ -57,7 +59,7 @@ async def execute_run(
     # Timers have a resolution of 1 ms and may fire early.
     while (delay_seconds := scheduled_at - time.time()) > 0:
         await asyncio.sleep(max(delay_seconds, 0.001))
-    outcome = Outcome(run=run, lag_seconds=time.time() - scheduled_at)
+    outcome = Outcome(run=run, submitted_at=scheduled_at, lag_seconds=time.time() - scheduled_at)
     try:
         admitted = await client.submit_run(
             run.request_id, run.parameters, run.datasets, run.epsilon, run.deadline_seconds

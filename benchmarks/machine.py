@@ -35,10 +35,8 @@ class ProcessUsage(msgspec.Struct, frozen=True):
     cpu_seconds: float
 
 
-def describe_hardware(directory: Path) -> str:
-    """Return the CPU, the memory, and the median time of a 4 KiB append with fsync in directory."""
-    model = re.search(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())
-    memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+def measure_sync_seconds(directory: Path) -> float:
+    """Return the median time of a 4 KiB append with fsync in directory."""
     durations = []
     with tempfile.TemporaryFile(dir=directory, buffering=0) as file:
         for _ in range(_FSYNC_SAMPLE_COUNT):
@@ -46,9 +44,16 @@ def describe_hardware(directory: Path) -> str:
             file.write(bytes(4096))
             os.fsync(file.fileno())
             durations.append(time.perf_counter() - started_at)
+    return statistics.median(durations)
+
+
+def describe_hardware(directory: Path) -> str:
+    """Return the CPU, the memory, and the time of a sync in directory."""
+    model = re.search(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())
+    memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     return (
         f"{model[1] if model else platform.machine()}, {len(os.sched_getaffinity(0))} cores, "
-        f"{memory_bytes / 2**30:.0f} GiB, fsync {statistics.median(durations) * 1000:.2f} ms, "
+        f"{memory_bytes / 2**30:.0f} GiB, fsync {measure_sync_seconds(directory) * 1000:.2f} ms, "
         f"Python {platform.python_version()}"
     )
 

@@ -17,6 +17,7 @@ from benchmarks.latency import compute_percentile, describe_durations
 from benchmarks.ledgers import reconcile_ledgers, renew_budgets
 from benchmarks.load import LoadGenerator, Outcome
 from benchmarks.machine import describe_cpu, sample_processes, subtract_samples
+from benchmarks.recording import record_machine
 from benchmarks.workload import ALL_RESEARCHERS, CATEGORY_SHARES, COSTLY, PlannedRun
 from riverbend.client.models import Debit
 from riverbend.deploy.local.cluster import LocalCluster
@@ -25,7 +26,6 @@ from riverbend.system.errors import UnavailableError
 
 _START_DELAY_SECONDS = 0.1
 _MAX_PRINTED_PROBLEMS = 8
-_SLOWEST_SHARE = 0.05
 
 
 class BurstRecord(msgspec.Struct, kw_only=True):
@@ -88,16 +88,19 @@ def measure_burst(
     generator.prepare_runs([run for run in runs if shard.has_researcher(run.researcher)])
     fault = fault_plan and Fault(cluster, fault_plan, find_busiest_hospital(runs))
     before = sample_processes(cluster)
-    ready_at = barrier.wait_for_shards() if barrier else time.time()
-    if start_time and start_time < ready_at:
-        raise TimeoutError(f"the burst was ready {ready_at - start_time:.1f} s after --start-at")
-    lead_seconds = max(-fault_plan.offset_seconds, 0) if fault_plan else 0
-    start_time = start_time or ready_at + lead_seconds + _START_DELAY_SECONDS
-    generator.start_runs(start_time)
-    faulted_processes = fault.inject_fault(start_time) if fault else {}
-    if run_other_traffic:
-        run_other_traffic(start_time)
-    client_seconds = generator.wait_for_runs()
+    with record_machine(cluster):
+        ready_at = barrier.wait_for_shards() if barrier else time.time()
+        if start_time and start_time < ready_at:
+            raise TimeoutError(
+                f"the burst was ready {ready_at - start_time:.1f} s after --start-at"
+            )
+        lead_seconds = max(-fault_plan.offset_seconds, 0) if fault_plan else 0
+        start_time = start_time or ready_at + lead_seconds + _START_DELAY_SECONDS
+        generator.start_runs(start_time)
+        faulted_processes = fault.inject_fault(start_time) if fault else {}
+        if run_other_traffic:
+            run_other_traffic(start_time)
+        client_seconds = generator.wait_for_runs()
     cpu_seconds = subtract_samples(faulted_processes | sample_processes(cluster), before)
     if barrier:
         barrier.wait_for_shards()
@@ -146,37 +149,10 @@ def print_burst(label: str, cluster: LocalCluster, record: BurstRecord) -> None:
         if values
     ]
     print(f"  p50/p99 s: {', '.join(parts)}")
-    if description := describe_slowest_runs(record):
-        print(f"  {description}")
     for name, group in _group_affected_outcomes(record).items():
         latencies = [outcome.latency_seconds for outcome in group]
         print(f"  {len(group)} runs {name}: {describe_durations(latencies)}")
     print(f"  {describe_cpu(record.cpu_seconds)}; started at Unix time {record.started_at:.2f}")
-
-
-def describe_slowest_runs(record: BurstRecord) -> str:
-    """Return when the slowest runs passed each step. The hospitals' clocks must agree with ours."""
-    last_debits: dict[str, tuple[float, str]] = {}
-    for hospital, debits in record.debits.items():
-        for debit in debits:
-            item = debit.recorded_at.timestamp() - record.started_at, hospital
-            last_debits[debit.run_id] = max(item, last_debits.get(debit.run_id, item))
-    outcomes = [
-        item for item in record.outcomes if item.run.is_ordinary and item.run_id in last_debits
-    ]
-    if not outcomes:
-        return ""
-    outcomes.sort(key=lambda item: -item.latency_seconds)
-    del outcomes[math.ceil(len(outcomes) * _SLOWEST_SHARE) :]
-    offsets = {
-        "admitted": [item.admission_seconds for item in outcomes],
-        "last debit": [last_debits[item.run_id][0] - item.run.offset_seconds for item in outcomes],
-        "answered": [item.latency_seconds for item in outcomes],
-    }
-    steps = ", ".join(f"{name} {statistics.mean(values):.3f}" for name, values in offsets.items())
-    counts = collections.Counter(last_debits[item.run_id][1] for item in outcomes)
-    hospitals = ", ".join(f"{count} {name}" for name, count in counts.most_common(3))
-    return f"slowest {_SLOWEST_SHARE:.0%}, mean s: {steps}; last: {hospitals}"
 
 
 def _group_affected_outcomes(record: BurstRecord) -> dict[str, list[Outcome]]:

@@ -20,7 +20,7 @@ _BURST_PRESET = {
     "researchers": 2_000,
     "runs": 500,
     "window": 1.0,
-    "epsilon": [Decimal("0.005"), Decimal("0.05")],
+    "epsilon": [Decimal("0.005"), Decimal("0.02")],
     "all_hospitals_share": 0.05,
 }
 _GROWTH_PRESET = {
@@ -44,6 +44,8 @@ _PRESETS = {
     "large-results": _BURST_PRESET | {"rows": 12_000_000, "hospitals": 12, "runs": 200},
     "large-results-and-counts": _BURST_PRESET
     | {"rows": 12_000_000, "hospitals": 12, "runs": 200, "researchers": 2},
+    "tenfold": _BURST_PRESET
+    | {"runs": 5_000, "window": 2.0, "epsilon": [Decimal("0.001"), Decimal("0.005")]},
     "growth": _GROWTH_PRESET,
     "thousand": _THOUSAND_PRESET,
 }

@@ -28,6 +28,7 @@ from benchmarks.machine import (
 from benchmarks.measurement import BurstRecord, measure_burst, merge_debits, print_burst
 from benchmarks.mixed import LARGE_RESULT_REQUEST, MixedTraffic
 from benchmarks.options import build_traffic
+from benchmarks.recording import BURST_DIRECTORY
 from benchmarks.values import check_values
 from benchmarks.workload import LARGE_RESULT, describe_mix, plan_burst, select_datasets
 from riverbend.deploy.local.cluster import LocalCluster
@@ -61,7 +62,7 @@ def run_bursts(
     Bursts are numbered over the cluster's life, so a reused cluster also gets fresh parameters.
     Traffic seeds restart with each series, so two series with equal options have equal mixes.
     """
-    output_directory = cluster.directory / "bursts"
+    output_directory = cluster.directory / BURST_DIRECTORY
     output_directory.mkdir(exist_ok=True)
     first_index = len(list(output_directory.iterdir()))
     row_counts = get_row_counts(cluster)

@@ -5,8 +5,9 @@
 3. publish, on one machine of each hospital.
 4. load, on the researchers' machine. It first integrates the requests, as setup does.
    For bursts with faults, run faults on every node's machine meanwhile, with the same --start-at.
+   After provision --trace, run sample on every node's machine meanwhile.
 5. check, on one machine of each hospital. usage may be called there at any time.
-6. merge, if load was sharded, on a directory that holds a copy of each shard's bursts/.
+6. benchmarks.phases, on a directory with a copy of each machine's bursts/ and trace/.
 
 setup and load need only cluster.json, profiles/, keys/ and the CA certificate.
 """
@@ -32,8 +33,6 @@ from benchmarks.deployment import (
     install_snapshots,
 )
 from benchmarks.faults import FAULT_KINDS, Fault, plan_fault
-from benchmarks.latency import describe_durations
-from benchmarks.load import Outcome
 from benchmarks.machine import (
     describe_cpu,
     describe_hardware,
@@ -42,6 +41,7 @@ from benchmarks.machine import (
     subtract_samples,
 )
 from benchmarks.measurement import print_result, summarize_bursts
+from benchmarks.recording import enable_tracing, is_traced, record_machine
 from benchmarks.series import run_bursts
 from benchmarks.values import check_values
 from riverbend.client.models import Debit
@@ -91,14 +91,15 @@ def provision_cluster(arguments: argparse.Namespace) -> int:
         members = assign_hosts(settings, arguments.hosts, arguments.first_port)
     row_counts = dict(zip(settings.get_hospital_names(), settings.row_counts, strict=True))
 
-    def set_worker_count(config: NodeConfig) -> NodeConfig:
+    def edit_config(config: NodeConfig) -> NodeConfig:
+        config = enable_tracing(config) if arguments.trace else config
         if not arguments.max_workers or config.group == HUB_GROUP:
             return config
         count = min(arguments.max_workers, math.ceil(row_counts[config.group] / _ROWS_PER_WORKER))
         return msgspec.structs.replace(config, worker_count=count)
 
     cluster = LocalCluster.provision(
-        arguments.directory, settings, members=members, edit_config=set_worker_count
+        arguments.directory, settings, members=members, edit_config=edit_config
     )
     for name, group in settings.get_node_groups().items():
         print(
@@ -195,17 +196,13 @@ def check_ledgers(arguments: argparse.Namespace) -> int:
     return print_result(f"debits={sum(map(len, debits.values()))}", problems)
 
 
-def merge_shards(arguments: argparse.Namespace) -> int:
-    """Print each burst's waits over all the bursts/ directories below DIRECTORY."""
-    latencies: dict[int, list[float]] = {}
-    for path in arguments.directory.glob("**/bursts/*.json"):
-        latencies.setdefault(int(path.stem), []).extend(
-            outcome.latency_seconds if outcome.state == "complete" else math.inf
-            for outcome in msgspec.json.decode(path.read_bytes(), type=list[Outcome])
-            if outcome.run.is_ordinary and outcome.run.statistic not in arguments.omit
-        )
-    for number, values in sorted(latencies.items()):
-        print(f"burst {number}: {len(values)} runs, {describe_durations(values)}")
+def sample_machine(arguments: argparse.Namespace) -> int:
+    """Record this machine's counters for benchmarks.phases, in a cluster with --trace."""
+    cluster = LocalCluster(arguments.directory)
+    if not is_traced(cluster):
+        sys.exit(f"the cluster in {cluster.directory} was provisioned without --trace")
+    with record_machine(cluster):
+        time.sleep(arguments.duration)
     return 0
 
 
@@ -236,7 +233,7 @@ def _build_parser() -> argparse.ArgumentParser:
         "load": submit_load,
         "faults": inject_faults,
         "check": check_ledgers,
-        "merge": merge_shards,
+        "sample": sample_machine,
         "usage": print_usage,
     }.items():
         commands[name] = subparsers.add_parser(name, help=function.__doc__)
@@ -257,6 +254,9 @@ def _build_parser() -> argparse.ArgumentParser:
         metavar="HOST",
         help="the hub's machines, then the hospitals', largest first; too few are shared",
     )
+    commands["provision"].add_argument(
+        "--trace", action="store_true", help="have the nodes record steps for benchmarks.phases"
+    )
     commands["provision"].add_argument("--first-port", type=int, default=7400, help="of each host")
     commands["provision"].add_argument(
         "--max-workers",
@@ -275,9 +275,7 @@ def _build_parser() -> argparse.ArgumentParser:
     add_fault_option("--start-at", type=float, nargs="+", required=True, metavar="UNIX_TIME")
     add_fault_option("--fault-at", type=float, default=0.5, help="seconds into the burst")
     add_fault_option("--restore-at", type=float, default=4.0, help="when a killed leader restarts")
-    commands["merge"].add_argument(
-        "--omit", nargs="+", default=[], metavar="STATISTIC", help="do not count the runs of these"
-    )
+    commands["sample"].add_argument("--duration", type=float, required=True, help="seconds")
     options.add_sample_option(commands["check"])
     commands["check"].add_argument("--last", type=options.parse_count, help="debits; default: all")
     return parser

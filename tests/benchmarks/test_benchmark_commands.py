@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import sys
 import time
+import typing
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -17,11 +18,13 @@ from msgspec.structs import replace
 from benchmarks import steps
 from benchmarks.deployment import connect_data_owner, find_snapshots
 from benchmarks.rows_read import describe_cpu_per_row
+from benchmarks.traces import load_trace
 from benchmarks.values import check_values
 from riverbend.deploy.addresses import choose_addresses
 from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.provisioning import ClusterSettings
 from riverbend.storage.snapshot import open_snapshot
+from riverbend.system import tracing
 
 SIZES = "--rows 6000 --hospitals 2 --researchers 12"
 TRAFFIC = "--statistics count_code_list readmission_rate --runs 10 --bursts 1 --load-processes 1"
@@ -42,7 +45,7 @@ def run_benchmark(command):
 def directory(tmp_path_factory):
     """A cluster that was set up step by step, as on several machines."""
     directory = tmp_path_factory.mktemp("steps")
-    run_benchmark(f"steps provision {directory} {SIZES}")
+    run_benchmark(f"steps provision {directory} {SIZES} --trace")
     cluster = LocalCluster(directory)
     names = cluster.get_node_names()
     run_benchmark(f"steps generate {directory} {' '.join(names)}")
@@ -75,8 +78,21 @@ def test_shards_divide_a_burst(directory, tmp_path):
         outputs = list(executor.map(run_benchmark, commands))
     assert sum(int(re.search(r"(\d+) complete", output)[1]) for output in outputs) == 10
     assert len({re.search(r"at Unix time \S+", output)[0] for output in outputs}) == 1
-    assert ": 10 runs, p50 " in run_benchmark(f"steps merge {tmp_path}").splitlines()[-1]
-    assert ": 7 runs, p50 " in run_benchmark(f"steps merge {tmp_path} --omit readmission_rate")
+    assert "burst 2: 10 runs, p50 " in run_benchmark(f"phases {tmp_path}")
+    assert "burst 2: 7 runs, p50 " in run_benchmark(f"phases {tmp_path} --omit readmission_rate")
+
+
+def test_traced_burst_records_every_step_of_every_partial(directory, tmp_path):
+    run_benchmark(f"steps sample {directory} --duration 0")
+    options = f"--cluster-directory {directory} --check none --trace {tmp_path}"
+    output = run_benchmark(f"burst {SIZES} {TRAFFIC} {options}")
+    assert run_benchmark(f"phases {tmp_path}") in output
+    assert "20 partials, CPU ms each: " in output
+    trace = load_trace(tmp_path)
+    for outcome in trace.bursts[max(trace.bursts)]:
+        for hospital in ("hospital-01", "hospital-02"):
+            names = trace.get_times(outcome, hospital).keys()
+            assert names == {"submitted", "answered", *typing.get_args(tracing.Step)}
 
 
 def test_scheduled_fault_restarts_the_largest_hospital(directory):
@@ -137,7 +153,6 @@ def test_wrong_value_is_found(directory):
         ("--sample-size 1", "checked 20 of 20 partials"),
         # readmission_rate scans visits more than once, which counts once.
         ("--check none", ": 60,000 rows read; CPU ns per row: workers "),
-        ("--check none", "slowest 5%, mean s: admitted "),
         (
             "--check none --request-directory benchmarks/holdout --statistics weekday_profile",
             "10 weekday_profile",
