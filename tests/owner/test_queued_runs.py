@@ -161,7 +161,7 @@ def test_a_publication_updates_the_snapshots_of_all_workers():
         driver._peers.refresh_statuses = mock.AsyncMock()
         snapshot_ids.add("new")
         driver.follow_state()
-        assert list(driver._schedule.workers.values()) == [{"old", "new"}]
+        assert list(driver._snapshot_ids.values()) == [{"old", "new"}]
         await asyncio.wait([asyncio.create_task(driver.plan_statistics())], timeout=0.05)
         driver._peers.refresh_statuses.assert_awaited_once()
 

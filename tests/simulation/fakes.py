@@ -220,8 +220,10 @@ def install_fakes(simulation):
             is_set=False, create_file=lambda: None
         ),
         "owner.node.SnapshotStore": FakeSnapshotStore,
-        "owner.compute.driver.random": SimpleNamespace(SystemRandom=lambda: simulation.random),
-        "owner.compute.driver.time": SimpleNamespace(monotonic=lambda: simulation.now),
+        "owner.compute.padded_dispatcher.random": SimpleNamespace(
+            SystemRandom=lambda: simulation.random
+        ),
+        "owner.compute.padded_dispatcher.time": SimpleNamespace(monotonic=lambda: simulation.now),
         "owner.compute.supervisor.read_available_bytes": lambda _: float("inf"),
         "owner.node.ChildTemplate": FakeWorkerTemplate,
         # A simulation is shorter than the real timeout.

@@ -1,53 +1,33 @@
-"""Connects the scheduler to the event loop, to the workers of every replica, and to the log."""
+"""Plans a leader's statistics, places their arrays, and submits its work to the dispatcher."""
 
 import asyncio
+import collections
 import contextlib
 import functools
 import math
-import random
-import time
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
 from riverbend.engine.version import ENGINE_VERSION
-from riverbend.node.base import get_unix_milliseconds
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.approved_code import ApprovedCode
-from riverbend.owner.compute.arrays.cache import LOAD_SECONDS_PER_BYTE
 from riverbend.owner.compute.arrays.preloader import Preloader
 from riverbend.owner.compute.arrays.working_set import ReplicaResources, WorkingSet
-from riverbend.owner.compute.jobs import (
-    Attempt,
-    Release,
-    StoreEvidence,
-    StoreOverrun,
-    Work,
-    WorkerId,
-)
+from riverbend.owner.compute.dispatcher import Dispatcher, PlacedStatistic, StatisticKey
+from riverbend.owner.compute.jobs import Work, WorkerId
 from riverbend.owner.compute.memory_shares import describe_shortage
-from riverbend.owner.compute.padding.estimates import PaddedStatistic
-from riverbend.owner.compute.padding.evidence import (
-    MAX_STATISTIC_EVIDENCE,
-    DatasetEvidence,
-    convert_overrun_count,
-)
-from riverbend.owner.compute.padding.padder import Padder
-from riverbend.owner.compute.scheduler import Scheduler
+from riverbend.owner.compute.padded_dispatcher import PaddedDispatcher
 from riverbend.owner.compute.supervisor import WorkerSupervisor
 from riverbend.owner.peers import Peers
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.owner.state.commands import Candidate, RaiseSlot
 from riverbend.owner.state.machine import OwnerState
-from riverbend.owner.state.slots import EVIDENCE_KEY_PREFIX
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import encode
-from riverbend.storage.array_groups import count_nominal_bytes
 from riverbend.system.errors import NeedsImportError, RiverbendError, UnavailableError
 from riverbend.system.futures import complete_future
-from riverbend.system.timers import Timer
-from riverbend.system.tracing import record_step
 
 # The name under which work that no run has asked for shares the workers.
 BACKGROUND_RESEARCHER = ""
@@ -57,25 +37,13 @@ _IDLE_SECONDS = 1.0
 _PLANNED_REQUEST_COUNT = 256
 _PLANNING_INTERVAL_SECONDS, _PLANNING_TIMEOUT_SECONDS = 0.1, 2.0
 _MAPPING_TIMEOUT_SECONDS = 10.0
-# The log keeps a maximum and a count under each key. A statistic's keys are its code's digest with
-# these suffixes, and hold microseconds. The last has the count of overruns before an upgrade.
-_SCAN_KEY_SUFFIX, _SETUP_KEY_SUFFIX, _COUNT_KEY_SUFFIX = b"/scan", b"/setup", b"/3"
-# An evidence account holds multiples of 1e-12, so the state returns the evidence times this factor
-# in place of seconds.
-_EVIDENCE_FACTOR = 1e6
+# The leader keeps this many of the most recently run statistics, and plans any other again.
+MAX_STATISTIC_COUNT = 4096
 
 
-class _StatisticKey(NamedTuple):
-    year: int
-    dataset: str
-    code_digest: bytes
-    snapshot_id: str
-    # "" for a snapshot that has been replaced.
-    publication_id: str
-
-    @property
-    def cache_id(self) -> str:
-        return self.snapshot_id + self.publication_id
+class _Plan(NamedTuple):
+    limits: tasks.PlanLimits
+    statistic: PlacedStatistic
 
 
 class _RunSource(NamedTuple):
@@ -96,24 +64,25 @@ class ComputeDriver:
         peers: Peers,
         snapshots: SnapshotStore,
     ) -> None:
-        self._scheduler = Scheduler(Padder(random.SystemRandom()))
-        self._schedule = self._scheduler.schedule
+        self._dispatcher: Dispatcher[Any] = PaddedDispatcher(
+            state, defer_command, workers, peers, self._release_work, self._discard_replica
+        )
         self._state = state
-        self._defer_command = defer_command
         self._workers = workers
         self._code = code
         self._peers = peers
         self._snapshots = snapshots
         self._loop = asyncio.get_running_loop()
-        self._timer = Timer(self._advance_scheduler)
+        # The last arguments of Dispatcher.set_workers.
+        self._snapshot_ids: dict[WorkerId, frozenset[str]] = {}
+        self._memory_shares: dict[str, tuple[int, ...]] = {}
         self._futures: dict[Work, asyncio.Future[Any]] = {}
         self._works_by_source: dict[_RunSource, set[Work]] = {}
-        self._statistics: dict[_StatisticKey, PaddedStatistic] = {}
-        self._statistic_keys: dict[PaddedStatistic, _StatisticKey] = {}
-        # By year and dataset.
-        self._accounts: dict[tuple[int, str], DatasetEvidence] = {}
-        self._planning_locks: dict[_StatisticKey, asyncio.Lock] = {}
-        self._limits: dict[_StatisticKey, tasks.PlanLimits] = {}
+        # In order of their last use.
+        self._plans = collections.OrderedDict[StatisticKey, _Plan]()
+        # By CacheId, the array groups of the plans that _place_segments has seen.
+        self._placed_groups: dict[str, set[int]] = {}
+        self._planning_locks: dict[StatisticKey, asyncio.Lock] = {}
         self._working_set = WorkingSet(workers.arrays.get_selected_groups)
         self._published_ids: set[str] = set()
         self._preloader = Preloader(self._working_set, self._select_arrays, self._map_on_workers)
@@ -125,26 +94,25 @@ class ComputeDriver:
 
     def get_queue_age_seconds(self) -> float:
         """Return how long the oldest queued work has waited."""
-        return self._schedule.get_queue_age_seconds(self._loop.time())
+        return self._dispatcher.get_queue_age_seconds()
 
     def measure_queue(self) -> tuple[int, float]:
         """Return the number of queued runs, and the least padded seconds that they need."""
-        return self._schedule.measure_queue()
+        return self._dispatcher.measure_queue()
 
     def estimate_run_seconds(self, request_id: str, dataset: str) -> float:
         """Return the queue's age plus a run's least padded time, or infinity without a plan."""
         digest = self._code.get_request(request_id, dataset).code_digest
-        if not (statistic := self._statistics.get(self._build_key(dataset, digest))):
+        if not (plan := self._plans.get(self._build_key(dataset, digest))):
             return math.inf
-        seconds = statistic.get_padded_duration(1, max(len(self._schedule.workers), 1))
-        return self.get_queue_age_seconds() + seconds
+        return self.get_queue_age_seconds() + self._dispatcher.estimate_run_seconds(plan.statistic)
 
-    def _build_key(self, dataset: str, digest: bytes, snapshot_id: str = "") -> _StatisticKey:
+    def _build_key(self, dataset: str, digest: bytes, snapshot_id: str = "") -> StatisticKey:
         """Return the key for snapshot_id, which by default is that of the current import."""
         entry, year = self._state.governance.datasets[dataset], self._state.budgets.year
         if snapshot_id in ("", entry.snapshot_id):
-            return _StatisticKey(year, dataset, digest, entry.snapshot_id, entry.publication_id)
-        return _StatisticKey(year, dataset, digest, snapshot_id, "")
+            return StatisticKey(year, dataset, digest, entry.snapshot_id, entry.publication_id)
+        return StatisticKey(year, dataset, digest, snapshot_id, "")
 
     def has_one_engine_version(self) -> bool:
         """Tell whether every running replica computes the values that this one does."""
@@ -153,7 +121,7 @@ class ComputeDriver:
 
     def get_stall_seconds(self) -> float:
         """Return how long pending work has made no progress."""
-        return self._scheduler.get_stall_seconds(self._loop.time())
+        return self._dispatcher.get_stall_seconds()
 
     def has_backlog(self) -> bool:
         """Tell whether any work is unreleased. A worker's own state would reveal its scan time."""
@@ -188,13 +156,12 @@ class ComputeDriver:
             for name in shares
             for index in range(replicas[name].worker_count)
         }
-        if shares != self._schedule.memory_shares:
-            self._schedule.memory_shares = shares
-            self._timer.schedule_soon()
-        if snapshot_ids != self._schedule.workers:
-            self._schedule.workers = snapshot_ids
-            self.cancel_obsolete_work()
-            self._timer.schedule_soon()
+        if (snapshot_ids, shares) != (self._snapshot_ids, self._memory_shares):
+            has_changed_workers = snapshot_ids != self._snapshot_ids
+            self._snapshot_ids, self._memory_shares = snapshot_ids, shares
+            self._dispatcher.set_workers(snapshot_ids, shares)
+            if has_changed_workers:
+                self.cancel_obsolete_work()
 
     def _omit_unpublished_ids(
         self, replicas: Mapping[str, ReplicaResources]
@@ -230,15 +197,13 @@ class ComputeDriver:
         for source, works in self._works_by_source.items():
             if reason := self._find_obsolescence(source):
                 for work in works:
-                    self._scheduler.cancel_work(work)
+                    self._dispatcher.cancel_work(work)
                     complete_future(self._futures[work], None, UnavailableError(reason))
-                self._timer.schedule_soon()
 
     async def drain_long_jobs(self, timeout_seconds: float) -> bool:
         """Wait for the started long jobs, and start no longer one. Tell whether there were any."""
         deadline, has_waited = self._loop.time() + timeout_seconds, False
-        self._schedule.is_draining = True
-        while (works := self._scheduler.list_long_works()) and self._loop.time() < deadline:
+        while (works := self._dispatcher.drain_long_works()) and self._loop.time() < deadline:
             futures, has_waited = [self._futures[work] for work in works], True
             await asyncio.wait(futures, timeout=deadline - self._loop.time())
         return has_waited
@@ -250,13 +215,15 @@ class ComputeDriver:
         arrival_time = self._last_run_time = self._loop.time()
         digest = self._code.get_request(run.request_id, task.dataset).code_digest
         key = self._build_key(task.dataset, digest, task.snapshot_id)
-        statistic = self._statistics.get(key) or await self._load_statistic(key, run)
-        self._check_memory(statistic)
-        array_groups = tuple(self._limits[key].array_groups)
+        limits, statistic = self._find_plan(key) or await self._load_plan(key, run)
+        self._check_memory(limits.min_memory_bytes)
+        array_groups = tuple(limits.array_groups)
         task = replace(task, array_groups=array_groups, publication_id=key.publication_id)
         fields = run.researcher, arrival_time, deadline, key.snapshot_id
-        work = Work(task, *fields, statistic, encode(run.parameters), run_id=run.compute_id())
-        candidate: Candidate = await self._run_dataset_work(work, run.request_id, task.dataset)
+        work = Work(task, *fields, parameters=encode(run.parameters), run_id=run.compute_id())
+        candidate: Candidate = await self._run_dataset_work(
+            work, run.request_id, task.dataset, statistic
+        )
         self._last_run_time = self._loop.time()
         return candidate
 
@@ -271,10 +238,9 @@ class ComputeDriver:
 
     def clear_slots(self) -> None:
         """Read all padding from the log again, since another leader may have raised it."""
-        self._statistics.clear()
-        self._statistic_keys.clear()
-        self._limits.clear()
-        self._accounts.clear()
+        self._plans.clear()
+        self._placed_groups.clear()
+        self._dispatcher.clear_accounts()
 
     async def plan_statistics(self) -> None:
         """Until cancelled, plan the newest requests and load their arrays, ahead of any run."""
@@ -290,7 +256,7 @@ class ComputeDriver:
             await self._peers.refresh_statuses()
 
     async def _plan_requests(self) -> None:
-        planned: dict[_StatisticKey, set[WorkerId]] = {}
+        planned: dict[StatisticKey, set[WorkerId]] = {}
         digests: dict[tuple[str, str], bytes] = {}
         while True:
             self.needs_planning.clear()
@@ -303,19 +269,19 @@ class ComputeDriver:
             }
             for (request_id, dataset), digest in digests.items():
                 key = self._build_key(dataset, digest)
-                workers = self._schedule.workers.keys() & previous.get(key, ())
+                workers = self._snapshot_ids.keys() & previous.get(key, ())
                 await self._plan_on_workers(key, request_id, planned.setdefault(key, workers))
             await asyncio.sleep(_PLANNING_INTERVAL_SECONDS)
             self._is_planning = False
             await self.needs_planning.wait()
 
     async def _plan_on_workers(
-        self, key: _StatisticKey, request_id: str, planned: set[WorkerId]
+        self, key: StatisticKey, request_id: str, planned: set[WorkerId]
     ) -> None:
         """Plan on one replica at a time, so that a new run finds idle workers."""
         while workers := [
             worker
-            for worker, snapshot_ids in self._schedule.workers.items()
+            for worker, snapshot_ids in self._snapshot_ids.items()
             if key.snapshot_id in snapshot_ids and worker not in planned
         ]:
             await self.wait_until_idle()
@@ -326,20 +292,24 @@ class ComputeDriver:
                 async with asyncio.timeout(_PLANNING_TIMEOUT_SECONDS):
                     await asyncio.gather(*map(plan, workers), return_exceptions=True)
 
+    def _is_published(self, key: StatisticKey) -> bool:
+        return self._state.governance.datasets[key.dataset].publication_id == key.publication_id
+
     def _place_segments(self) -> None:
+        """Visit every plan. A new plan needs this only if it reads an array that no other does."""
         working_set, previous = self._working_set, self._working_set.selections
-        current = {
-            key: limits
-            for key, limits in self._limits.items()
-            if self._state.governance.datasets[key.dataset].publication_id == key.publication_id
-        }
-        working_set.place_segments((key.cache_id, limits) for key, limits in current.items())
-        for key, limits in current.items():
-            statistic = self._statistics[key]
-            statistic.placement = working_set.placements.get(key.cache_id)
-            statistic.min_part_count = working_set.count_min_parts(key.cache_id, limits)
+        current = {key: plan for key, plan in self._plans.items() if self._is_published(key)}
+        working_set.place_segments((key.cache_id, plan.limits) for key, plan in current.items())
+        self._placed_groups = {}
+        for key, plan in current.items():
+            self._placed_groups.setdefault(key.cache_id, set()).update(plan.limits.array_groups)
+            self._place_plan(key, plan)
         if working_set.selections != previous:
             self._preloader.has_changed.set()
+
+    def _place_plan(self, key: StatisticKey, plan: _Plan) -> None:
+        plan.statistic.placement = self._working_set.placements.get(key.cache_id)
+        plan.statistic.min_part_count = self._working_set.count_min_parts(key.cache_id, plan.limits)
 
     async def _select_arrays(self, replica: str, call: tasks.SelectArrays) -> bool:
         if not replica:
@@ -350,28 +320,33 @@ class ComputeDriver:
     async def _map_on_workers(self, replica: str, task: tasks.MapArrays) -> None:
         await self.wait_until_idle()
         fields = task, BACKGROUND_RESEARCHER, self._loop.time(), math.inf, task.snapshot_id
-        workers = [worker for worker in self._schedule.workers if worker.replica == replica]
+        workers = [worker for worker in self._snapshot_ids if worker.replica == replica]
         calls = (self._run_work(Work(*fields, required_worker=worker)) for worker in workers)
         async with asyncio.timeout(_MAPPING_TIMEOUT_SECONDS):
             await asyncio.gather(*calls, return_exceptions=True)
 
-    def _check_memory(self, statistic: PaddedStatistic) -> None:
+    def _check_memory(self, min_bytes: int) -> None:
         """Raise ExecutionError, before any row is read, if no worker has the memory for a plan."""
-        if statistic.min_memory_bytes > (max_bytes := max(self._workers.memory_shares)):
+        if min_bytes > (max_bytes := max(self._workers.memory_shares)):
             statuses = (peer.status for peer in self._peers.list_peers() if peer.status)
             max_bytes = max([max_bytes, *(n for item in statuses for n in item.memory_shares)])
-            if statistic.min_memory_bytes > max_bytes:
-                raise tasks.ExecutionError(describe_shortage(statistic.min_memory_bytes, max_bytes))
+            if min_bytes > max_bytes:
+                raise tasks.ExecutionError(describe_shortage(min_bytes, max_bytes))
 
-    async def _load_statistic(self, key: _StatisticKey, run: RunDocument) -> PaddedStatistic:
+    def _find_plan(self, key: StatisticKey) -> _Plan | None:
+        if plan := self._plans.get(key):
+            self._plans.move_to_end(key)
+        return plan
+
+    async def _load_plan(self, key: StatisticKey, run: RunDocument) -> _Plan:
         async with self._planning_locks.setdefault(key, asyncio.Lock()):
-            if key not in self._statistics:
+            if key not in self._plans:
                 await self._plan_statistic(key, run.request_id, run.researcher, None)
                 self._planning_locks.pop(key, None)
-            return self._statistics[key]
+            return self._plans[key]
 
     async def _plan_statistic(
-        self, key: _StatisticKey, request_id: str, researcher: str, worker: WorkerId | None
+        self, key: StatisticKey, request_id: str, researcher: str, worker: WorkerId | None
     ) -> None:
         """Have a worker plan a statistic, and read its padding from the log."""
         task = tasks.PlanStatistic(
@@ -387,37 +362,20 @@ class ComputeDriver:
             raise NeedsImportError(
                 f"{key.dataset} may order text identifiers by length; import or confirm it"
             )
-        if key not in self._statistics:
-            statistic = self._statistics[key] = self._read_statistic(key, limits)
-            self._statistic_keys[statistic], self._limits[key] = key, limits
+        if key not in self._plans:
+            self._add_plan(key, _Plan(limits, self._dispatcher.create_statistic(key, limits)))
+
+    def _add_plan(self, key: StatisticKey, plan: _Plan) -> None:
+        self._plans[key] = plan
+        if len(self._plans) > MAX_STATISTIC_COUNT:
+            self._plans.popitem(last=False)
+        if not self._is_published(key):
+            return
+        groups = self._placed_groups.get(key.cache_id)
+        if groups is not None and groups.issuperset(plan.limits.array_groups):
+            self._place_plan(key, plan)
+        else:
             self._place_segments()
-
-    def _read_statistic(self, key: _StatisticKey, limits: tasks.PlanLimits) -> PaddedStatistic:
-        read_value = functools.partial(self._state.slots.get_slot, key.year, key.dataset)
-        byte_count = limits.segment_count * count_nominal_bytes(limits.array_groups.values())
-
-        def read_evidence(name: str) -> float:
-            return read_value(EVIDENCE_KEY_PREFIX + name.encode())[0] / _EVIDENCE_FACTOR
-
-        dataset = self._accounts.setdefault((key.year, key.dataset), DatasetEvidence(read_evidence))
-        account = dataset.get_account(key.code_digest.hex(), MAX_STATISTIC_EVIDENCE)
-        _, overrun_count = read_value(key.code_digest + _COUNT_KEY_SUFFIX)
-        min_evidence = convert_overrun_count(overrun_count, limits.patient_seconds)
-        account.spent_evidence = max(account.spent_evidence, min_evidence)
-        scan_seconds, _ = read_value(key.code_digest + _SCAN_KEY_SUFFIX)
-        return PaddedStatistic(
-            limits.patient_seconds,
-            limits.max_run_count,
-            dataset,
-            account,
-            scan_seconds=scan_seconds,
-            setup_seconds=read_value(key.code_digest + _SETUP_KEY_SUFFIX)[0],
-            is_measured=scan_seconds > 0,
-            min_memory_bytes=limits.min_memory_bytes,
-            # A replaced snapshot gets no placement, so its jobs load one segment each.
-            min_part_count=max(limits.segment_count, 1),
-            load_seconds=byte_count * LOAD_SECONDS_PER_BYTE,
-        )
 
     def _find_obsolescence(self, source: _RunSource) -> str | None:
         """Return why no work of source may or can be done any more, if so."""
@@ -432,109 +390,38 @@ class ComputeDriver:
             return f"snapshot {source.snapshot_id} has been replaced"
         return None
 
-    async def _run_dataset_work(self, work: Work, request_id: str, dataset: str) -> Any:
+    async def _run_dataset_work(
+        self, work: Work, request_id: str, dataset: str, statistic: PlacedStatistic | None = None
+    ) -> Any:
         source = _RunSource(request_id, dataset, work.snapshot_id)
         if reason := self._find_obsolescence(source):
             raise UnavailableError(reason)
         works = self._works_by_source.setdefault(source, set())
         works.add(work)
         try:
-            return await self._run_work(work)
+            return await self._run_work(work, statistic)
         finally:
             works.remove(work)
             if not works:
                 del self._works_by_source[source]
 
-    async def _run_work(self, work: Work) -> Any:
+    async def _run_work(self, work: Work, statistic: PlacedStatistic | None = None) -> Any:
         future = self._futures[work] = self._loop.create_future()
         if len(self._futures) == 1:
             self.update_workers()
-        self._scheduler.add_work(work)
-        # Runs that arrive together are all queued before the first starts, so that they can batch.
-        self._timer.schedule_soon()
+        self._dispatcher.add_work(work, statistic)
         try:
             return await future
         finally:
             del self._futures[work]
             if not work.has_ended:
-                self._scheduler.cancel_work(work)
-                self._timer.schedule_soon()
+                self._dispatcher.cancel_work(work)
 
-    def _advance_scheduler(self) -> None:
-        for effect in self._scheduler.advance(self._loop.time()):
-            match effect:
-                case Attempt():
-                    self._start_attempt(effect)
-                case StoreOverrun() | StoreEvidence():
-                    self._store_padding(effect)
-                case Release(work, outcome) if work in self._futures:
-                    error = outcome if isinstance(outcome, RiverbendError) else None
-                    complete_future(self._futures[work], outcome, error)
-        self._schedule_wakeup()
+    def _release_work(self, work: Work, outcome: object) -> None:
+        if work in self._futures:
+            error = outcome if isinstance(outcome, RiverbendError) else None
+            complete_future(self._futures[work], outcome, error)
 
-    def _schedule_wakeup(self) -> None:
-        if (wake_time := self._schedule.wake_time) <= self._loop.time():
-            self._timer.schedule_soon()
-        elif wake_time < math.inf:
-            # The loop's clock counts whole milliseconds.
-            self._timer.schedule_at(math.ceil(wake_time * 1000) / 1000)
-
-    def _store_padding(self, effect: StoreOverrun | StoreEvidence) -> None:
-        statistic = effect.statistic
-        key = self._statistic_keys.get(statistic)
-        # The log applies each value to the open year.
-        if key is None or key.year != self._state.budgets.year:
-            return
-        if isinstance(effect, StoreEvidence):
-            values = {
-                EVIDENCE_KEY_PREFIX + item.name.encode(): item.spent_evidence * _EVIDENCE_FACTOR
-                for item in effect.accounts
-            }
-        else:
-            values = {key.code_digest + _SCAN_KEY_SUFFIX: statistic.scan_seconds}
-            if effect.has_raised_setup:
-                values[key.code_digest + _SETUP_KEY_SUFFIX] = statistic.setup_seconds
-        for name, value in values.items():
-            fields = key.dataset, name, math.ceil(value * 1e6)
-            self._defer_command(RaiseSlot(get_unix_milliseconds(), *fields))
-
-    def _start_attempt(self, attempt: Attempt) -> None:
-        replica, worker_index = attempt.worker
-        worker_count = len(self._schedule.workers)
-        record_step(
-            "started", attempt.iterate_run_ids(), job_id=id(attempt), worker_count=worker_count
-        )
-        try:
-            if replica:
-                body = encode(tasks.RunTask(worker_index, attempt.task))
-                reply = self._peers.send_call(replica, body)
-            else:
-                reply = self._workers.call_worker(worker_index, attempt.task)
-        except RiverbendError as error:
-            reply = self._loop.create_future()
-            reply.set_exception(error)
-        reply.add_done_callback(functools.partial(self._finish_attempt, attempt))
-
-    def _finish_attempt(self, attempt: Attempt, reply: "asyncio.Future[bytes]") -> None:
-        outcome: object = UnavailableError("the call was cancelled")
-        if not reply.cancelled():
-            try:
-                outcome = attempt.task.decode_reply(reply.result())
-            except tasks.DamagedSnapshotError as error:
-                outcome = UnavailableError(str(error))
-            except RiverbendError as error:
-                outcome = error
-        if isinstance(outcome, tasks.Computed):
-            record_step(
-                "scanned",
-                attempt.iterate_run_ids(),
-                job_id=id(attempt),
-                cpu_seconds=outcome.cpu_seconds or outcome.counted_seconds,
-                scan_seconds=outcome.wall_seconds,
-            )
-        # With the loop's rounded time, the padding would not cancel a fraction of a millisecond.
-        self._scheduler.finish_attempt(attempt, outcome, time.monotonic())
-        if isinstance(outcome, UnavailableError):
-            self._peers.discard_status(attempt.worker.replica)
-            self.update_workers()
-        self._schedule_wakeup()
+    def _discard_replica(self, replica: str) -> None:
+        self._peers.discard_status(replica)
+        self.update_workers()

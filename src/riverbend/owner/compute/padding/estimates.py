@@ -37,7 +37,7 @@ def weigh_runs(run_count: int) -> float:
     return max(math.pow(run_count, _BATCH_EXPONENT), _MIN_RUN_SHARE * run_count)
 
 
-@dataclass(slots=True, eq=False)
+@dataclass(slots=True, eq=False, weakref_slot=True)
 class PaddedStatistic:
     """What the scheduler knows of one statistic. run_count counts distinct parameters."""
 
