@@ -10,7 +10,13 @@ import pytest
 from tests.deploy.machines import DOCS_DIRECTORY, read_sections
 from tests.deploy.network import DATASET, OPERATOR, Network, deploy_network
 
-RELEASE_COMMITS = {"0.1.0": "867ad61", "0.2.0": "ba74bd4", "0.3.0": "ba1bc707", "0.4.0": "168bdbac"}
+RELEASE_COMMITS = {
+    "0.1.0": "867ad61",
+    "0.2.0": "ba74bd4",
+    "0.3.0": "ba1bc707",
+    "0.4.0": "168bdbac",
+    "0.5.0": "70aff79d",
+}
 # Release 0.4 reports the version of its predecessor.
 REPORTED_VERSIONS = {"0.4.0": "0.3.0"}
 UPGRADE = read_sections("upgrade.md")

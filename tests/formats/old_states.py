@@ -57,9 +57,9 @@ class MemoryReplica:
         self.machine.flush()
         return self
 
-    def start_format_4(self):
-        """Apply the first entry of a leader of release 0.4."""
-        self.machine.apply_first_command(encode(Migrate(4)), 0)
+    def start_format(self, version):
+        """Apply the first entry of a leader whose release has that format version."""
+        self.machine.apply_first_command(encode(Migrate(version)), 0)
         return self
 
     def restart(self):

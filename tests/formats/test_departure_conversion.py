@@ -9,7 +9,7 @@ from tests.owner.state_harness import wrap_document
 
 
 def test_only_a_removed_and_revoked_hospital_departs():
-    replica = MemoryReplica("hub").start_format_4()
+    replica = MemoryReplica("hub").start_format(4)
     old = replica.machine.old_state
     for name in ("revoked", "removed"):
         old.owners.set_copy_state(name, "confirmed")

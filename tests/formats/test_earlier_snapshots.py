@@ -10,7 +10,8 @@ from tests.cli.concurrent_imports import import_before_publication
 from tests.console.studies import submit_study
 from tests.data.samples import format_csv, generate_records
 from tests.formats import fixture
-from tests.formats.test_stored_releases import ARCHIVE_DIRECTORY, replace_addresses
+from tests.formats.archives import replace_addresses
+from tests.formats.fixture import ARCHIVE_DIRECTORY
 
 cli = cli_fixtures.cli
 DATASET, DATA_OWNER = "hospital-01/visits", "hospital-01-owner-1"

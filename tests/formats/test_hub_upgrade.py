@@ -10,8 +10,8 @@ from decimal import Decimal
 from tests.deploy.waiting import wait_until
 from tests.faults.injector import FaultyCluster
 from tests.formats import fixture
+from tests.formats.archives import replace_addresses
 from tests.formats.renewal import renew_request
-from tests.formats.test_stored_releases import replace_addresses
 
 
 def test_the_hub_upgrades_first_although_power_fails_and_then_the_hospital(tmp_path):

@@ -9,12 +9,11 @@ from riverbend.deploy.local.watchdog import Watchdog
 from tests.faults.injector import FaultyCluster
 from tests.formats import fixture
 from tests.formats.renewal import renew_request
-from tests.formats.test_stored_releases import directory, expected  # noqa: F401
 
 POWER_LOSS_COUNT = 6
 
 
-def test_power_losses_during_the_first_starts_lose_nothing(directory, expected):  # noqa: F811
+def test_power_losses_during_the_first_starts_lose_nothing(directory, expected):
     cluster, generator = FaultyCluster(directory), random.Random(0)
     cluster.attach_disks()
     names = cluster.get_node_names()

@@ -48,11 +48,12 @@ def test_a_log_of_release_0_3_gives_the_tables_that_it_had(kind):
 
 @pytest.mark.parametrize("kind", ["hub", "owner"])
 @pytest.mark.parametrize("has_checkpoints", [False, True])
-def test_a_log_of_release_0_4_gives_the_tables_that_it_had(kind, has_checkpoints):
-    cases = load_recording("fuzzed-logs-0.4.0.xz")[kind]
+@pytest.mark.parametrize("version", [4, 5])
+def test_a_log_of_a_later_release_gives_the_tables_that_it_had(version, kind, has_checkpoints):
+    cases = load_recording(f"fuzzed-logs-0.{version}.0.xz")[kind]
     assert cases
     for log, expected in cases:
-        replica = MemoryReplica(kind).start_format_4()
+        replica = MemoryReplica(kind).start_format(version)
         for index, item in enumerate(log):
             replica.apply_log([item])
             if has_checkpoints and index % 25 == 0:

@@ -9,6 +9,7 @@ import riverbend
 from riverbend.migrations.format3.owner import commands as old_commands
 from riverbend.migrations.format4.hub.machine import HubState as Format4HubState
 from riverbend.migrations.format4.owner.machine import OwnerState as Format4OwnerState
+from riverbend.migrations.format5.hub.machine import HubState as Format5HubState
 from riverbend.migrations.machine import STATE_FORMAT_VERSION, ApplyOldCommand, Migrate
 from riverbend.node.store import Store, StoreRevocations
 from riverbend.protocol.encoding import encode
@@ -17,7 +18,7 @@ from riverbend.transport.identity import RevocationList
 from tests.formats.old_states import MemoryReplica, dump_rows, load_recording
 
 LOGS = load_recording("fuzzed-logs-0.3.0.xz")
-FORMAT_4_LOGS = load_recording("fuzzed-logs-0.4.0.xz")
+LATER_LOGS = {version: load_recording(f"fuzzed-logs-0.{version}.0.xz") for version in (4, 5)}
 each_kind = pytest.mark.parametrize("kind", ["hub", "owner"])
 
 
@@ -25,8 +26,12 @@ def open_old_replica(kind):
     return MemoryReplica(kind).apply_log(LOGS[kind][0][0])
 
 
-def open_format_4_replica(kind):
-    return MemoryReplica(kind).start_format_4().apply_log(FORMAT_4_LOGS[kind][0][0])
+def open_later_replica(kind, version):
+    return MemoryReplica(kind).start_format(version).apply_log(LATER_LOGS[version][kind][0][0])
+
+
+def open_each_earlier_replica(kind):
+    return [open_old_replica(kind), *(open_later_replica(kind, version) for version in LATER_LOGS)]
 
 
 def list_definitions(replica):
@@ -43,7 +48,7 @@ def test_only_migrations_create_or_alter_the_tables_of_a_state():
 
 @each_kind
 def test_a_converted_database_has_the_tables_of_a_new_one(kind):
-    replicas = [open_old_replica(kind), open_format_4_replica(kind)]
+    replicas = open_each_earlier_replica(kind)
     if kind == "hub":
         for name in ("releases/hub-histories-0.1.0.xz", "hub-logs-0.2.0.xz"):
             replicas.append(MemoryReplica(kind, load_recording(name)[0][1][-1][1]))
@@ -76,7 +81,7 @@ def test_later_and_delayed_migration_commands_change_nothing(kind):
 @each_kind
 def test_an_earlier_release_refuses_a_database_as_soon_as_it_was_opened(kind):
     """Its log can then get entries of this release, before the conversion is checkpointed."""
-    for replica in (MemoryReplica(kind), open_old_replica(kind), open_format_4_replica(kind)):
+    for replica in (MemoryReplica(kind), *open_each_earlier_replica(kind)):
         assert Store(replica.database).get_setting("format_version") == STATE_FORMAT_VERSION
 
 
@@ -115,29 +120,33 @@ def test_an_unconfirmed_ledger_takes_only_wrapped_commands_until_a_second_migrat
 
 
 @each_kind
-def test_replicas_of_release_0_4_convert_equally_wherever_their_checkpoint_is(kind):
-    for log, _ in FORMAT_4_LOGS[kind]:
+@pytest.mark.parametrize("version", LATER_LOGS)
+def test_replicas_convert_equally_wherever_their_checkpoint_is(version, kind):
+    for log, _ in LATER_LOGS[version][kind]:
         dumps = []
         for entry_count in (0, len(log) // 2, len(log)):
-            replica = MemoryReplica(kind).start_format_4().apply_log(log[:entry_count]).restart()
+            replica = MemoryReplica(kind).start_format(version)
+            replica = replica.apply_log(log[:entry_count]).restart()
             assert replica.apply_log(log[entry_count:]).machine.get_migration_problem()
             assert not replica.migrate().restart().machine.get_migration_problem()
             dumps.append(dump_rows(replica.database))
         assert dumps == dumps[:1] * 3
 
 
-def test_a_log_of_three_releases_applies_each_entry_by_the_rules_of_its_own():
-    replica = open_old_replica("hub").start_format_4().restart()
+def test_a_log_of_four_releases_applies_each_entry_by_the_rules_of_its_own():
+    replica = open_old_replica("hub").start_format(4).restart()
     assert isinstance(replica.machine.old_state, Format4HubState)
     revocations = RevocationList(1, frozenset("a"))
-    replica.apply_log([(1, encode(StoreRevocations(revocations)))]).start_format_4()
+    replica.apply_log([(1, encode(StoreRevocations(revocations)))]).start_format(4)
+    assert isinstance(replica.start_format(5).restart().machine.old_state, Format5HubState)
     assert replica.machine.get_migration_problem()
-    assert "a" in replica.migrate().start_format_4().machine.get_revocations().serial_numbers
+    assert "a" in replica.migrate().start_format(4).machine.get_revocations().serial_numbers
     assert not replica.machine.get_migration_problem()
 
 
-def test_format_4_checks_a_blob_against_the_membership_of_its_entry():
-    replica = open_format_4_replica("hub")
+@pytest.mark.parametrize("version", LATER_LOGS)
+def test_an_earlier_format_checks_a_blob_against_the_membership_of_its_entry(version):
+    replica = open_later_replica("hub", version)
     replica.machine.observe_membership(7)
     assert replica.machine.old_state.blobs.membership_index == 7
 

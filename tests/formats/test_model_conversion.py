@@ -13,7 +13,7 @@ def test_only_a_model_gets_its_round_count():
     plain = build_request(title="A formula")
     model = Model(family="logistic", formula="is_frequent ~ age", round_count=7)
     draft = replace(plain.draft, statistic=replace(plain.draft.statistic, model=model))
-    replica = MemoryReplica("hub").start_format_4()
+    replica = MemoryReplica("hub").start_format(4)
     for request in (plain, replace(plain, draft=draft)):
         signed = wrap_document(request)
         replica.machine.old_state.requests.add_request(

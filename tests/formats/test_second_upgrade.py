@@ -7,10 +7,10 @@ import pytest
 
 from riverbend.deploy.local.cluster import LocalCluster
 from tests.deploy.waiting import wait_until
+from tests.formats.archives import replace_addresses
 from tests.formats.fixture import ARCHIVE_DIRECTORY, DATA_OWNER, DATASET
 from tests.formats.old_states import MemoryReplica
 from tests.formats.test_owner_conversion import LOGS
-from tests.formats.test_stored_releases import replace_addresses
 from tests.owner.restore_harness import RestoreHarness
 
 

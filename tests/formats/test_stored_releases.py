@@ -1,17 +1,12 @@
 """The files that each release wrote can still be read, and a cluster starts and runs on them."""
 
-import json
 import re
-import tarfile
 import tomllib
 from decimal import Decimal
-
-import pytest
 
 from riverbend.aggregator.cutoffs import VERSION_1_NOTICE, VERSION_2_NOTICE
 from riverbend.audit.export import export_ledger
 from riverbend.audit.verify import verify_export
-from riverbend.deploy.addresses import choose_addresses
 from riverbend.deploy.backup import restore_backup
 from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.migrations.machine import STATE_FORMAT_VERSION
@@ -26,37 +21,12 @@ from riverbend.storage.format import (
 from riverbend.storage.snapshot import open_snapshot
 from tests.deploy.waiting import wait_until
 from tests.formats import fixture
-from tests.formats.fixture import ARCHIVE_DIRECTORY, DATA_OWNER, DATASET
-
-ARCHIVE_PATHS = sorted(ARCHIVE_DIRECTORY.glob("*.tar.xz"))
-ADDRESS_PATTERN = re.compile(r"127\.[0-9.]+:[0-9]+")
+from tests.formats.archives import ARCHIVE_NAMES
+from tests.formats.fixture import DATA_OWNER, DATASET
 
 
-def replace_addresses(directory):
-    """Give the nodes unused addresses, so that several copies can run on one machine."""
-    texts = {path: path.read_text() for path in directory.rglob("*.toml")}
-    old_addresses = set(ADDRESS_PATTERN.findall("".join(texts.values())))
-    addresses = dict(zip(old_addresses, choose_addresses(len(old_addresses)), strict=True))
-    for path, text in texts.items():
-        path.write_text(ADDRESS_PATTERN.sub(lambda match: addresses[match[0]], text))
-
-
-@pytest.fixture(params=ARCHIVE_PATHS, ids=lambda path: path.name)
-def directory(request, tmp_path):
-    with tarfile.open(request.param) as archive:
-        archive.extraction_filter = getattr(tarfile, "data_filter", None)
-        archive.extractall(tmp_path)
-    replace_addresses(tmp_path)
-    return tmp_path
-
-
-@pytest.fixture
-def expected(directory):
-    return json.loads((directory / "expected.json").read_text())
-
-
-def test_the_current_release_has_a_small_archive():
-    assert (ARCHIVE_DIRECTORY / f"{SOFTWARE_VERSION}.tar.xz").stat().st_size < 1_000_000
+def test_the_current_release_has_a_small_archive(current_archive_path):
+    assert current_archive_path.stat().st_size < 1_000_000
 
 
 def test_each_format_and_wire_version_has_its_own_release(pytestconfig):
@@ -64,7 +34,8 @@ def test_each_format_and_wire_version_has_its_own_release(pytestconfig):
     changelog = (pytestconfig.rootpath / "CHANGELOG.md").read_text()
     releases = re.findall(r"^## (\S+)", changelog, re.MULTILINE)
     assert project["version"] == SOFTWARE_VERSION == releases[0]
-    assert sorted(f"{name}.tar.xz" for name in releases) == [path.name for path in ARCHIVE_PATHS]
+    published = releases[1:] if f"## {SOFTWARE_VERSION} (unreleased)" in changelog else releases
+    assert sorted(f"{name}.tar.xz" for name in published) == ARCHIVE_NAMES
     assert len(releases) >= max(WIRE_VERSION, STATE_FORMAT_VERSION)
 
 

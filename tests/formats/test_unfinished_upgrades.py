@@ -3,8 +3,8 @@
 recorders/unfinished_cluster.py wrote the archives. In those with open runs, hospital-01 has a
 settled strict debit without a delivery, hospital-02 a held strict debit that the hub has accepted,
 and hospital-03 a held zcdp debit that the hub has. hospital-04 was killed within the recovery from
-a restore, and hospital-05 is removed. Release 0.4 has no strict release, so hospital-01 has a held
-debit whose envelope the hub lacks, and hospital-02 one whose envelope the hub has accepted.
+a restore, and hospital-05 is removed. From 0.4, which has no strict release, hospital-01 has
+a held debit whose envelope the hub lacks, and hospital-02 one whose envelope the hub has accepted.
 """
 
 import contextlib
@@ -25,15 +25,16 @@ from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.system.files import read_boot_id
 from tests.deploy.waiting import wait_until
 from tests.formats import fixture
+from tests.formats.archives import replace_addresses
 from tests.formats.recorders.unfinished_cluster import DATASETS, HOSPITALS, REQUEST
-from tests.formats.test_stored_releases import replace_addresses
 
 ARCHIVE_DIRECTORY = Path(__file__).with_name("unfinished")
 RECOVERING = "hospital-04"
 RUN_EPSILON = 10
 # The outcome of each request, by its title.
 OUTCOMES = {"revoked": "integrated", "retracted": "rejected"}
-each_release = pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
+each_release = pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
+each_later_release = pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
 
 
 class OldNetwork:
@@ -205,8 +206,9 @@ def test_open_runs_resume_under_their_debits(open_network, release, is_rebooted)
 
 
 @pytest.mark.parametrize("is_rebooted", [False, True], ids=["killed", "rebooted"])
-def test_open_runs_of_release_0_4_finish_under_their_debits(open_network, is_rebooted):
-    network = open_network("0.4.0-open-runs")
+@each_later_release
+def test_open_runs_of_later_releases_finish_under_their_debits(open_network, release, is_rebooted):
+    network = open_network(f"{release}-open-runs")
     if not is_rebooted:
         network.keep_witnesses()
     network.start_groups("hub", *HOSPITALS)
@@ -290,8 +292,9 @@ def test_an_unfinished_recovery_of_the_hub_gives_each_result_back_uncharged(open
     assert network.list_unconfirmed_hospitals() == []
 
 
-def test_a_restored_hub_of_release_0_4_finishes_its_recovery(open_network):
-    network = open_network("0.4.0-hub-recovery")
+@each_later_release
+def test_a_restored_hub_of_a_later_release_finishes_its_recovery(open_network, release):
+    network = open_network(f"{release}-hub-recovery")
     network.keep_witnesses()
     network.start_groups("hub", *HOSPITALS)
     network.assert_requests_are_kept()

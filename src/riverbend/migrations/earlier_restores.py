@@ -10,7 +10,7 @@ from riverbend.migrations.format3.ledger import (
     YearEntry,
 )
 from riverbend.migrations.format3.store import Store as OldStore
-from riverbend.node.store import Store
+from riverbend.migrations.format5.store import Store
 from riverbend.protocol.encoding import decode, encode
 
 

@@ -7,7 +7,7 @@ Old receipts and archives stay as they are.
 import apsw
 import msgspec
 
-from riverbend.migrations import hub_format5, hub_schema
+from riverbend.migrations import hub_format5, hub_format6, hub_schema
 from riverbend.migrations.format3.hub.commands import Admission as OldAdmission
 from riverbend.migrations.format3.hub.machine import HubState as OldHubState
 from riverbend.migrations.format3.hub_calls import BudgetStatus as OldBudgetStatus
@@ -21,6 +21,8 @@ from riverbend.migrations.format4.hub.votes import DecisionRecord
 from riverbend.migrations.format4.hub_calls import CopyState
 from riverbend.migrations.format4.items import Item
 from riverbend.migrations.format4.network_records import MembershipDocument
+from riverbend.migrations.format5.hub import schema as format5_schema
+from riverbend.migrations.format5.hub.machine import HubState as Format5State
 from riverbend.migrations.machine import Migration, OldFormat
 from riverbend.migrations.old_budgets import convert_budget
 from riverbend.migrations.schema import replace_tables
@@ -216,10 +218,11 @@ def _take_partial(new: HubState, run_id: str, owner: str) -> Item | None:
     return decode_union(rows[0][0], Item) if rows else None
 
 
-HUB_MIGRATION: Migration[OldHubState | HubState] = Migration(
-    tables={4: format4_schema.TABLES, 5: hub_schema.TABLES},
+HUB_MIGRATION: Migration[OldHubState | HubState | Format5State] = Migration(
+    tables={4: format4_schema.TABLES, 5: format5_schema.TABLES, 6: hub_schema.TABLES},
     old_formats={
         3: OldFormat(OldHubState, _convert_tables),
         4: OldFormat(HubState, hub_format5.convert_tables),
+        5: OldFormat(Format5State, hub_format6.convert_tables),
     },
 )

@@ -2,14 +2,14 @@
 
 import apsw
 
-from riverbend.hub.state.machine import HubState
 from riverbend.migrations.format4.documents import RequestDocument
 from riverbend.migrations.format4.hub.machine import HubState as Format4State
+from riverbend.migrations.format5.hub.machine import HubState
 from riverbend.protocol.encoding import Signed, decode
 
 
 def convert_tables(old: Format4State, database: apsw.Connection, _epoch: int) -> None:
-    """Give database the tables of hub_schema.py. Open runs stay open."""
+    """Give database the tables of format5/hub/schema.py. Open runs stay open."""
     old.flush()
     database.execute(
         "CREATE TABLE model_requests (request INTEGER PRIMARY KEY, round_count INTEGER);"

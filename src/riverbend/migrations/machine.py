@@ -8,8 +8,8 @@ comes before it.
     table_version   entries apply to     at a Migrate with a higher version
     0               format 3, from now   create that version's tables
     1 to 3          format 3             convert up to that version, once OldFormat.is_ready
-    4               format 4             convert
-    5               the current state
+    4, 5            that format          convert
+    6               the current state
 
 The conversion is part of the replica's transaction, so a crash repeats it from the log.
 """
@@ -31,7 +31,7 @@ from riverbend.protocol.encoding import decode, decode_union, encode
 from riverbend.system.errors import InvalidRequestError, RiverbendError, UnavailableError
 from riverbend.transport.identity import RevocationList
 
-STATE_FORMAT_VERSION = 5
+STATE_FORMAT_VERSION = 6
 # The state machines of this format also read the earlier ones. Its logs have no Migrate.
 _OLDEST_MACHINE_VERSION = 3
 _PENDING_MESSAGE = "the state of the earlier release has not been converted yet"

@@ -10,7 +10,7 @@ import itertools
 import apsw
 from msgspec.structs import astuple, replace
 
-from riverbend.migrations import owner_format5, owner_schema
+from riverbend.migrations import owner_format5, owner_format6, owner_schema
 from riverbend.migrations.format3 import ledger as old_entries
 from riverbend.migrations.format3.charges import read_charge
 from riverbend.migrations.format3.hub_calls import ReturnedPartial
@@ -24,6 +24,8 @@ from riverbend.migrations.format4.hub_calls import ReturnedRequest
 from riverbend.migrations.format4.owner import schema as format4_schema
 from riverbend.migrations.format4.owner.machine import OwnerState
 from riverbend.migrations.format4.owner.publications import Publication, encrypt_publication
+from riverbend.migrations.format5.owner import schema as format5_schema
+from riverbend.migrations.format5.owner.machine import OwnerState as Format5State
 from riverbend.migrations.machine import Migration, OldFormat
 from riverbend.migrations.old_budgets import convert_budget
 from riverbend.migrations.schema import replace_tables
@@ -256,10 +258,11 @@ def list_upgrade_warnings(state: CurrentOwnerState) -> list[str]:
     ]
 
 
-OWNER_MIGRATION: Migration[OldOwnerState | OwnerState] = Migration(
-    tables={4: format4_schema.TABLES, 5: owner_schema.TABLES},
+OWNER_MIGRATION: Migration[OldOwnerState | OwnerState | Format5State] = Migration(
+    tables={4: format4_schema.TABLES, 5: format5_schema.TABLES, 6: owner_schema.TABLES},
     old_formats={
         3: OldFormat(OldOwnerState, _convert_tables, _is_ready),
         4: OldFormat(OwnerState, owner_format5.convert_tables),
+        5: OldFormat(Format5State, owner_format6.convert_tables),
     },
 )

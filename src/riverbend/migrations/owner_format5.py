@@ -6,13 +6,16 @@ import apsw
 
 from riverbend.migrations.earlier_restores import find_unreceipted_year, has_recovery_in_last_year
 from riverbend.migrations.format4.owner.machine import OwnerState as Format4State
-from riverbend.owner.state.debits import CONVERTED_POSITION_SETTING, get_lost_verdict_key
-from riverbend.owner.state.machine import OwnerState
-from riverbend.privacy.charges import add_unresolved
+from riverbend.migrations.format5.charges import add_unresolved
+from riverbend.migrations.format5.owner.debits import (
+    CONVERTED_POSITION_SETTING,
+    get_lost_verdict_key,
+)
+from riverbend.migrations.format5.owner.machine import OwnerState
 
 
 def convert_tables(old: Format4State, database: apsw.Connection, _epoch: int) -> None:
-    """Give database the tables of owner_schema.py."""
+    """Give database the tables of format5/owner/schema.py."""
     old.flush()
     new = OwnerState()
     new.open(database)

@@ -17,6 +17,7 @@ from riverbend.migrations.format3.ledger import EarlierRunsEntry
 from riverbend.migrations.format3.ledger import ReceiptDocument as OldReceipt
 from riverbend.migrations.format3.owner import commands as old_commands
 from riverbend.migrations.format4.owner.machine import OwnerState as Format4State
+from riverbend.migrations.format5.owner.machine import OwnerState as Format5State
 from riverbend.migrations.machine import ApplyOldCommand, Migrate, MigratingState
 from riverbend.migrations.owner_conversion import FIRST_EPOCH, OldOwnerState
 from riverbend.node.base import commit_command, get_unix_milliseconds
@@ -38,7 +39,7 @@ _POLL_SECONDS = 0.1
 class LedgerPreparation:
     """Each step can be repeated, also by a deposed leader, as in a session of release 0.3."""
 
-    _machine: MigratingState[OldOwnerState | Format4State]
+    _machine: MigratingState[OldOwnerState | Format4State | Format5State]
     _replica: Replica
     _link: HubLink
     _credentials: Credentials

@@ -1,4 +1,4 @@
 """The versions that peers exchange when they connect."""
 
-SOFTWARE_VERSION = "0.5.0"
-WIRE_VERSION = 5
+SOFTWARE_VERSION = "0.6.0"
+WIRE_VERSION = 6

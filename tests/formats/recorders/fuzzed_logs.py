@@ -1,4 +1,4 @@
-"""Records the logs of the state fuzzers of release 0.3 or 0.4, with digests of its final tables.
+"""Records the logs of the state fuzzers of release 0.3 to 0.5, with digests of its final tables.
 
 Usage, in that release's checkout: PYTHONPATH=.:src python PATH/fuzzed_logs.py COUNT OUTPUT.xz
 """

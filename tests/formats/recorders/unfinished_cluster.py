@@ -1,4 +1,4 @@
-"""Writes a cluster that a release from 0.1 to 0.4 left with unfinished work.
+"""Writes a cluster that a release from 0.1 to 0.5 left with unfinished work.
 
 Usage, in that release's checkout:
 

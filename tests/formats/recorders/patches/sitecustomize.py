@@ -1,4 +1,4 @@
-"""Stalls a hospital of release 0.1 to 0.4 at the step that STALL_DIRECTORY/HOSPITAL names."""
+"""Stalls a hospital of release 0.1 to 0.5 at the step that STALL_DIRECTORY/HOSPITAL names."""
 
 import asyncio
 import importlib.util

@@ -1,0 +1,312 @@
+"""The commands in the hub's log. The proposing machine has checked the caller and signatures."""
+
+import msgspec
+
+from riverbend.migrations.format5.hub.run import ClockReading, Run
+from riverbend.migrations.format5.hub_calls import CancellationCause, Report
+from riverbend.migrations.format5.identity import Identity, RevocationList
+from riverbend.migrations.format5.items import Extent, Item
+from riverbend.migrations.format5.network_records import Departure
+from riverbend.migrations.format5.reservations import EpsilonTotals
+from riverbend.migrations.format5.store import Command, StoreRevocations
+from riverbend.protocol.encoding import Count, Name, Signed
+
+
+class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    pass
+
+
+class StoreSession(_Record, frozen=True):
+    """One replica process within one epoch. The commands of an earlier one are refused."""
+
+    name: Name
+    nonce: Count
+
+
+class FencedCommand(Command, frozen=True):
+    """A command that is refused once store has ended, and so in any other generation."""
+
+    store: StoreSession
+
+
+class StoredBlob(_Record, frozen=True):
+    """A synced chunk. It may be referenced if quorum_count of the incarnations are current."""
+
+    id: Count
+    # The size of the blob with this chunk.
+    byte_count: Count
+    # The machines that are to keep it, besides the voters.
+    store_names: list[Name]
+    incarnations: dict[Name, Count]
+    quorum_count: Count
+    start_offset: Count = 0
+    # That of the FileQuorum in which the copies were counted. Release 0.3 logged none.
+    membership_index: int | None = None
+
+
+class Admission(_Record, frozen=True):
+    """A run that its request's limits allow. signed is its encoded, signed RunDocument."""
+
+    run_id: Name
+    request_id: Name
+    researcher: Name
+    fingerprint: bytes
+    owners: list[str]
+    signed: bytes
+    admitted_at: Count
+    deadline_milliseconds: Count
+    # The part of the deadline that had passed before the admission was proposed.
+    waited_milliseconds: Count
+    # An encoded Attempt. Empty if no earlier submission can have been refused.
+    attempt_id: bytes = b""
+    is_key_new: bool = False
+    # Whether it counts toward max_runs. See protocol/fits.py.
+    is_counted: bool = True
+    was_admitted: bool = False
+    loss_digest: bytes = b""
+    # Whether a hospital may answer it from stored values, without a charge.
+    allows_reuse: bool = False
+    # As in SubmitRun.
+    skips_wait: bool = False
+
+
+class LoggedReport(_Record, frozen=True, tag=1):
+    """A report without its receipt and partials. partials is parallel to report.answers."""
+
+    owner: Name
+    report: Report
+    receipt: Item | None
+    partials: list[Item | None]
+
+    def list_items(self) -> list[Item | None]:
+        """Return everything that may be in a blob."""
+        return [self.receipt, *self.partials]
+
+
+class ReturnedRun(_Record, frozen=True):
+    """A verified RunRecord, as a final or an interrupted attempt."""
+
+    run: Run
+    request_id: Name
+    fingerprint: bytes
+    # Whether the certificate that signed run.closure has been revoked.
+    is_signer_revoked: bool = False
+
+
+class LoggedReturn(_Record, frozen=True, tag=2):
+    """The runs of a ReturnRecords or a ReturnResult. holder is the hospital, if it is one."""
+
+    holder: str
+    runs: list[ReturnedRun]
+    lost_run_ids: list[Name] = []
+
+    def list_items(self) -> list[Item | None]:
+        """Return everything that may be in a blob."""
+        return [item for returned in self.runs for item in returned.run.partials]
+
+
+class ReportGroup(_Record, frozen=True):
+    """Reports whose extents are all in blob."""
+
+    blob: StoredBlob | None
+    reports: list[LoggedReport | LoggedReturn]
+
+
+class ApplyBatch(FencedCommand, frozen=True):
+    """What one machine has collected. It is refused unless number exceeds that of its last."""
+
+    number: Count
+    # The runs whose deadline has passed. They come first, so that no late claim overtakes them.
+    expired_run_ids: list[Name] = []
+    admissions: list[Admission] = []
+    # Each is an encoded ReportGroup.
+    report_groups: list[bytes] = []
+    clock: ClockReading = ClockReading()
+
+
+class ConfirmOutcomes(FencedCommand, frozen=True):
+    """Make closes and tentative outcomes final, which the proposer knows to be committed."""
+
+    # (run id, signed ClosureDocument)
+    closures: list[tuple[Name, Signed]]
+    request_ids: list[Name]
+
+
+class OpenStore(Command, frozen=True):
+    """Replace a store's incarnation, which voids its acknowledgments of unreferenced blobs.
+
+    The first of an epoch starts a generation, whose id is its random incarnation.
+    """
+
+    store: StoreSession
+    previous_incarnation: Count
+    incarnation: Count
+    # The machine's NAME.crl, if that has a revocation which its state lacked.
+    revocations: RevocationList = RevocationList()
+
+
+class ShareDeadlines(FencedCommand, frozen=True):
+    """Tell the other replicas one's timers; see deadline_exchange.py."""
+
+    is_request: bool
+    # (run sequence, milliseconds)
+    remaining_milliseconds: list[tuple[Count, Count]]
+
+
+class ReserveRuns(Command, frozen=True):
+    """Order a ReserveDebits, whose epsilons are here by run id."""
+
+    researcher: Name
+    request_id: Name
+    epsilons: dict[Name, Count]
+    datasets: list[Name]
+    rank: Count = 0
+    silent_owners: tuple[Name, ...] = ()
+    # None unless it is of a fit.
+    spare_epsilons: EpsilonTotals | None = None
+    caller_id: Count = 0
+    # For a release: the other callers that have not renewed for a whole lease.
+    expired_caller_ids: tuple[Count, ...] = ()
+
+
+class ExpireReservations(Command, frozen=True):
+    """End the reservations of runs whose lease the leader has found expired."""
+
+    run_ids: list[Name]
+
+
+class ArchivedRun(_Record, frozen=True):
+    """The location of an encoded Run."""
+
+    sequence: Count
+    record: Extent
+
+
+class CommitArchive(FencedCommand, frozen=True):
+    """Replace rows by their locations in blob, unless the state's generation has changed."""
+
+    generation: Count
+    blob: StoredBlob
+    runs: list[ArchivedRun]
+    last_receipt_sequence: Count
+    # (owner, the sequence of its first receipt in the page, the page)
+    receipt_pages: list[tuple[Name, Count, Extent]]
+    # Each blob id, with the number of its items that the archive replaces.
+    released_counts: list[tuple[Count, Count]]
+
+
+class DropBlob(Command, frozen=True):
+    """Forget a range of a blob, after more disks were lost than the fault model allows."""
+
+    blob_id: Count
+    offset: Count = 0
+    end_offset: Count = 2**62
+
+
+class AddRequest(Command, frozen=True):
+    """Store a signed RequestDocument unless it exists."""
+
+    request: Signed
+    submitted_at: Count
+    # True if a holder returns it, so that its datasets may be unknown.
+    is_returned: bool = False
+    # Every dataset's approval, if the holder has the request as integrated.
+    endorsements: list[Signed] = []
+    # As in ReturnedRequest.
+    outcome: CancellationCause | None = None
+
+
+class RefuseRunAttempts(Command, frozen=True):
+    """Apply a RefuseAttempts, and return its reply."""
+
+    run_id: Name
+    next_number: Count | None = None
+    owners: tuple[Name, ...] = ()
+
+
+class StartWithdrawal(Command, frozen=True):
+    """Ask the undecided hospitals of a pending request for a veto."""
+
+    request_id: Name
+
+
+class StartSession(Command, frozen=True):
+    """Start a session of leader's hospital."""
+
+    leader: Identity
+    nonce: bytes
+
+
+class DrawChangeNumber(Command, frozen=True):
+    """Return the number of a new MembershipDocument. started_at is in Unix milliseconds."""
+
+    started_at: Count
+
+
+class StoreMembership(Command, frozen=True):
+    """Apply the admin's signed MembershipDocument."""
+
+    membership: Signed
+    # Its signer. Without one, the change is never provisional.
+    admin: Identity | None = None
+
+
+class StoreCatalog(Command, frozen=True):
+    """Apply a CatalogDocument that the researcher called signer has signed."""
+
+    catalog: Signed
+    signer: Name
+
+
+class EndSyncWindow(FencedCommand, frozen=True):
+    """End the time that the hospitals get to reconnect after a generation starts."""
+
+
+class MergeNetworkRecords(Command, frozen=True):
+    """Add the NetworkRecords that owner has stored, and return the union."""
+
+    owner: Name
+    session: Count
+    is_history_lost: bool
+    revocations: RevocationList
+    roster: dict[Name, list[bytes]]
+    memberships: list[Signed]
+    # Those from before state format 4, which have no signature, and those of revoked admins.
+    unverified_memberships: list[Signed]
+    assumes_no_loss: bool = False
+    catalogs: list[StoreCatalog] = []
+    departures: dict[Name, Departure] = {}
+    uncertain_names: list[Name] = []
+    is_restored: bool = False
+    uncertain_catalog_ids: list[Name] | None = None
+
+
+class ReopenRun(FencedCommand, frozen=True):
+    """Apply a researcher's ResumeRun."""
+
+    run_id: Name
+    is_automatic: bool
+    clock: ClockReading = ClockReading()
+    # As in ResumeRun.
+    run: Signed | None = None
+
+
+RecoveryCommand = EndSyncWindow | MergeNetworkRecords | ReopenRun | DropBlob
+HubCommand = (
+    ApplyBatch
+    | ConfirmOutcomes
+    | OpenStore
+    | ShareDeadlines
+    | ReserveRuns
+    | ExpireReservations
+    | CommitArchive
+    | AddRequest
+    | RefuseRunAttempts
+    | StartWithdrawal
+    | StartSession
+    | DrawChangeNumber
+    | StoreMembership
+    | StoreCatalog
+    | StoreRevocations
+    | RecoveryCommand
+)

@@ -1,0 +1,464 @@
+"""The hub's replicated state machine. It reads no clock, and a refusal changes nothing."""
+
+import collections
+from collections.abc import Callable
+from typing import NamedTuple, TypeVar
+
+import apsw
+
+from riverbend.migrations.format5.closures import PENDING
+from riverbend.migrations.format5.documents import RequestDocument, compute_request_id, get_owner
+from riverbend.migrations.format5.hub import commands
+from riverbend.migrations.format5.hub.attempts import AttemptTable
+from riverbend.migrations.format5.hub.blobs import BlobTable
+from riverbend.migrations.format5.hub.durability import clear_durable_changes, is_catalog_durable
+from riverbend.migrations.format5.hub.owners import OwnerTable
+from riverbend.migrations.format5.hub.receipts import ReceiptTable
+from riverbend.migrations.format5.hub.recovery.departures import DepartureRecovery
+from riverbend.migrations.format5.hub.recovery.generations import Generations
+from riverbend.migrations.format5.hub.recovery.results import ResultRecovery
+from riverbend.migrations.format5.hub.requests import RequestTable, RunQuota
+from riverbend.migrations.format5.hub.reservations import ReservedRunTable
+from riverbend.migrations.format5.hub.run import ClockReading, Run
+from riverbend.migrations.format5.hub.runs import RunEntry, RunTable
+from riverbend.migrations.format5.hub.verdicts import VerdictRule
+from riverbend.migrations.format5.hub.votes import DecisionRecord, VoteTable
+from riverbend.migrations.format5.hub_calls import (
+    STALE_MEMBERSHIP_MESSAGE,
+    Attempt,
+    Outcome,
+    OwnerLoad,
+    Report,
+    Session,
+)
+from riverbend.migrations.format5.identity import RevocationList
+from riverbend.migrations.format5.items import Extent, Item
+from riverbend.migrations.format5.network_records import MembershipDocument
+from riverbend.migrations.format5.store import Store, StoreRevocations
+from riverbend.protocol.encoding import decode, decode_union
+from riverbend.system.errors import (
+    ConflictError,
+    InvalidRequestError,
+    OverloadedError,
+    PermissionDeniedError,
+    RiverbendError,
+    UnavailableError,
+)
+
+_CACHE_KIBIBYTES = 64 * 1024
+Result = TypeVar("Result")
+
+
+class BatchResult(NamedTuple):
+    """The results of an ApplyBatch, parallel to its admissions and to its groups of reports."""
+
+    admissions: list[RunEntry | RiverbendError]
+    report_groups: list[list[list[Outcome] | RiverbendError] | RiverbendError]
+
+
+def _catch_refusal(function: Callable[..., Result], *arguments: object) -> Result | RiverbendError:
+    try:
+        return function(*arguments)
+    except RiverbendError as error:
+        return error.with_traceback(None)
+
+
+def _list_decision_records(owner: str, report: Report) -> list[DecisionRecord]:
+    """Return the records in report about owner's own datasets, in the order of its ledger."""
+    records = [DecisionRecord.from_endorsement(signed) for signed in report.endorsements]
+    records += [DecisionRecord.from_veto(*veto) for veto in report.vetoes]
+    records.sort(key=lambda record: record.position)
+    return [record for record in records if get_owner(record.dataset) == owner]
+
+
+class HubState:
+    """Request outcomes, runs, and what each owner has reported."""
+
+    store: Store
+
+    def __init__(self) -> None:
+        # Called when an attempt at a run enters a phase.
+        self.on_run_change: Callable[[Run], None] = lambda _: None
+        # Called with the id of a request that may have changed.
+        self.on_request_change: Callable[[str], None] = lambda _: None
+        # Called with an owner whose session, or anything but the runs that it pulls, has changed.
+        self.on_owner_change: Callable[[str], None] = lambda _: None
+        self.on_epoch: Callable[[], None] = lambda: None
+        self.on_deadlines: Callable[[commands.ShareDeadlines], None] = lambda _: None
+        self.on_reservation: Callable[[commands.ReserveRuns], None] = lambda _: None
+        # The runs that each owner has answered since this process started. It decides nothing here.
+        self.answer_counts: collections.Counter[str] = collections.Counter()
+        # The same holds for each owner's last Report.load.
+        self.owner_loads: dict[str, OwnerLoad] = collections.defaultdict(OwnerLoad)
+        self.on_report: Callable[[str], None] = lambda _: None
+
+    def open(self, database: apsw.Connection) -> None:
+        """Attach to a database with the tables of schema.py."""
+        # A burst inserts into the indexes of runs and receipts at random.
+        database.execute(f"PRAGMA cache_size = -{_CACHE_KIBIBYTES}")
+        self.store = store = Store(database)
+        notify_owner = self.on_owner_change
+        self.blobs = BlobTable(store)
+        self.owners = OwnerTable(store)
+        self.receipts = ReceiptTable(store, self.blobs)
+        self.requests = RequestTable(store)
+        self.attempts = AttemptTable(store)
+        self.votes = VoteTable(store, self.owners, self.on_request_change, notify_owner)
+        self.runs = RunTable(store, self._handle_run_change)
+        self.reservations = ReservedRunTable(store, self.runs)
+        self.verdicts = VerdictRule(self.runs, self.owners, notify_owner)
+        self.results = ResultRecovery(
+            store, self.blobs, self.requests, self.votes, self.runs, self.verdicts, notify_owner
+        )
+        self.departures = DepartureRecovery(store, self.owners, self.votes)
+        self.generations = Generations(
+            store, self.owners, self.votes, self.verdicts, self.results, notify_owner
+        )
+
+    def _handle_run_change(self, run: Run) -> None:
+        self.reservations.record_run_change(run)
+        self.on_run_change(run)
+
+    def observe_membership(self, index: int) -> None:
+        """Accept only the blobs whose copies were counted under the membership at index."""
+        self.blobs.membership_index = index
+
+    def begin_epoch(self, is_history_lost: bool = False) -> None:
+        """Distrust the log: a majority of the disks may have returned to a backup.
+
+        is_history_lost is True if that is known. The epoch may otherwise follow a mere power loss.
+        """
+        self.blobs.close_stores()
+        self.attempts.delete_refusals()
+        # A revocation that a hospital has returned records no departure by itself.
+        self.departures.record_departures()
+        self.generations.end_generation(is_history_lost)
+        self._save_changes()
+        self.on_epoch()
+
+    def apply(self, index: int, command: bytes) -> object:
+        """Apply one command. A refusal is returned as a RiverbendError."""
+        result = _catch_refusal(self._apply_command, index, command)
+        self._save_changes()
+        return result
+
+    def _save_changes(self) -> None:
+        self.runs.save_changes()
+        self.receipts.save_changes()
+
+    def flush(self) -> None:
+        """Write what is kept only in memory until a checkpoint."""
+        self.owners.save_changes()
+        self.store.flush_tables()
+
+    def _apply_command(self, index: int, encoded_command: bytes) -> object:
+        command = decode_union(encoded_command, commands.HubCommand)
+        if isinstance(command, commands.FencedCommand):
+            self.blobs.check_session(command.store)
+        match command:
+            case commands.ApplyBatch():
+                return self._apply_batch(command)
+            case commands.ConfirmOutcomes():
+                for run_id, closure in command.closures:
+                    if run := self.runs.closed.get(run_id):
+                        self.results.announce_closure(run)
+                    self.verdicts.finalize_run(run_id, closure)
+                for request_id in command.request_ids:
+                    self.votes.confirm_outcome(request_id)
+            case commands.StartSession():
+                return self._open_session(index, command)
+            case commands.AddRequest():
+                self._add_request(command)
+            case commands.RefuseRunAttempts():
+                return self._refuse_attempts(command)
+            case commands.StartWithdrawal():
+                self._withdraw_request(command.request_id)
+            case commands.OpenStore():
+                self.blobs.open_store(command)
+                self.generations.start_generation(command.incarnation)
+                self.generations.record_kept_revocations(command.revocations)
+                self._store_revocations(command.revocations)
+            case commands.ShareDeadlines():
+                self.on_deadlines(command)
+            case commands.ReserveRuns():
+                self.reservations.reserve_runs(index, command)
+                self.on_reservation(command)
+            case commands.ExpireReservations():
+                self.reservations.delete_leased_rows(command.run_ids)
+            case commands.CommitArchive():
+                self._commit_archive(command)
+            case commands.DrawChangeNumber():
+                return self.owners.draw_membership_number(command.started_at)
+            case commands.StoreMembership():
+                self._store_membership(command)
+            case commands.StoreCatalog():
+                self.owners.publish_catalog(command.catalog, command.signer)
+            case StoreRevocations():
+                self._store_revocations(command.revocations)
+                self.generations.resolve_removals()
+                self.departures.record_departures()
+            case _:
+                return self._apply_recovery_command(command)
+        return None
+
+    def _apply_recovery_command(self, command: commands.RecoveryCommand) -> object:
+        match command:
+            case commands.EndSyncWindow():
+                self.generations.end_sync_window()
+            case commands.MergeNetworkRecords():
+                self.generations.merge_network_records(command)
+                self._store_revocations(command.revocations)
+                self.departures.merge_departures(command.departures)
+                for item in command.catalogs:
+                    arguments = item.catalog, item.signer, command.uncertain_catalog_ids
+                    _catch_refusal(self.owners.merge_catalog, *arguments)
+                return self.owners.get_network_records()
+            case commands.ReopenRun():
+                if error := self.generations.find_access_error():
+                    raise error
+                generations = self.generations
+                self.results.resume_run(
+                    command, generations.current, generations.find_resumption_error
+                )
+            case commands.DropBlob():
+                return self._drop_blob(command.blob_id, command.offset, command.end_offset)
+        return None
+
+    def _apply_batch(self, batch: commands.ApplyBatch) -> BatchResult:
+        self.blobs.count_batch(batch.store, batch.number)
+        for run_id in batch.expired_run_ids:
+            self.verdicts.expire_run(run_id)
+        quotas: dict[str, RunQuota] = {}
+        error = self.generations.find_access_error() if batch.admissions else None
+        admissions = [
+            error or _catch_refusal(self._admit_run, item, quotas, batch.clock)
+            for item in batch.admissions
+        ]
+        for quota in quotas.values():
+            self.requests.save_quota(quota)
+        groups = [_catch_refusal(self._apply_report_group, item) for item in batch.report_groups]
+        return BatchResult(admissions, groups)
+
+    def _admit_run(
+        self, admission: commands.Admission, quotas: dict[str, RunQuota], clock: ClockReading
+    ) -> RunEntry:
+        if entry := self.runs.find_entry(admission.run_id):
+            if entry.fingerprint != admission.fingerprint:
+                raise ConflictError(
+                    f"the idempotency_key already names run {admission.run_id}, which has other "
+                    "parameters, datasets or epsilon"
+                )
+            return entry
+        request_id, generations = admission.request_id, self.generations
+        if request_id not in quotas:
+            quotas[request_id] = self.requests.load_quota(request_id)
+        quota = quotas[request_id]
+        is_pending = quota.state == "pending"
+        if is_pending and (outcome_error := generations.find_outcome_error(request_id)):
+            raise outcome_error
+        if error := generations.find_key_error(admission):
+            raise error
+        if is_pending:
+            self.attempts.refuse_attempts(admission.run_id, generations.current)
+        elif quota.state == "integrated":
+            if error := generations.find_quota_error(admission):
+                raise error
+            if admission.attempt_id:
+                attempt = Attempt.from_id(admission.attempt_id)
+                self.attempts.check_attempt(admission.run_id, attempt, generations.current)
+        try:
+            reserved_rows = self.reservations.check_admission(admission, quota)
+        except ConflictError:
+            self.attempts.refuse_attempts(admission.run_id, generations.current)
+            raise
+        run = self.verdicts.open_run(admission, quota, generations.current, clock)
+        self.reservations.record_admission(run, reserved_rows)
+        return RunEntry(run.researcher, admission.fingerprint, [], run)
+
+    def _refuse_attempts(self, command: commands.RefuseRunAttempts) -> Attempt | None:
+        if self.runs.find_entry(command.run_id):
+            return None
+        if error := self.generations.find_unknown_key_error(command.owners):
+            raise error
+        generation = self.generations.current
+        return self.attempts.refuse_attempts(command.run_id, generation, command.next_number)
+
+    def _add_request(self, command: commands.AddRequest) -> None:
+        request_id = compute_request_id(command.request.payload)
+        request = decode(command.request.payload, RequestDocument)
+        approvals = list(map(DecisionRecord.from_endorsement, command.endorsements))
+        if not self.requests.find_state(request_id):
+            if not command.is_returned and (name := self.requests.find_unknown_dataset(request)):
+                error = self.generations.find_omission_error([get_owner(name)])
+                raise error or InvalidRequestError(f"unknown dataset {name!r}")
+            if command.is_returned:
+                self.generations.expect_owners(map(get_owner, request.draft.datasets))
+            self.requests.add_request(command.request, request, command.submitted_at)
+            # The votes on a request that the hub has lost can arrive before it.
+            self.votes.update_decisions(request_id, request.draft.datasets)
+        if approvals:
+            self.votes.adopt_integration(request_id, approvals)
+        elif command.outcome:
+            self.votes.set_outcome(request_id, command.outcome)
+
+    def _withdraw_request(self, request_id: str) -> None:
+        # A veto would outrank a rejection that the hub has shown and lost.
+        error = self.generations.find_vote_error(request_id)
+        if error and self.requests.find_state(request_id) == "pending":
+            raise error
+        self.votes.cancel_request(request_id, "withdrawn")
+        self.votes.reopen_approvals(request_id)
+
+    def _reopen_approvals(self, request_ids: list[str]) -> None:
+        for request_id in request_ids:
+            if not self.generations.find_vote_error(request_id):
+                self.votes.reopen_approvals(request_id)
+
+    def _open_session(self, index: int, command: commands.StartSession) -> Session:
+        """Return the session without its receipt."""
+        if not self.generations.current:
+            raise UnavailableError("the hub has restarted since the proposal")
+        owner = command.leader.group
+        record = self.owners.open_session(command.leader, command.nonce, index)
+        self.departures.cancel_departure(command.leader)
+        self.on_owner_change(owner)
+        run_ids = sorted(
+            run.id
+            for run in self.runs.unfinished.values()
+            if owner in run.owners and run.get_answer(owner) == PENDING
+        )
+        generation = self.generations.current
+        return Session(record.session, generation, record.copy_state, open_run_ids=run_ids)
+
+    def _store_membership(self, command: commands.StoreMembership) -> None:
+        number = decode(command.membership.payload, MembershipDocument).number
+        if number > self.store.get_setting("last_change_number"):
+            raise ConflictError(STALE_MEMBERSHIP_MESSAGE)
+        # The revocation can return between the replica's check and this entry.
+        if command.admin and self.store.revocations.is_revoked(command.admin):
+            raise PermissionDeniedError(f"the certificate of {command.admin.name} is revoked")
+        self.generations.merge_membership(command.membership, command.admin)
+        self.departures.record_departures()
+
+    def _store_revocations(self, revocations: RevocationList) -> None:
+        previous_number = self.store.revocations.number
+        self.store.store_revocations(StoreRevocations(revocations))
+        if self.store.revocations.number != previous_number:
+            self.owners.advance_records_version()
+
+    def _apply_report_group(self, encoded_group: bytes) -> list[list[Outcome] | RiverbendError]:
+        group = decode(encoded_group, commands.ReportGroup)
+        items = [item for report in group.reports for item in report.list_items()]
+        extents = [item for item in items if isinstance(item, Extent)]
+        if group.blob:
+            self.blobs.check_quorum(group.blob)
+            self.blobs.check_offset(group.blob)
+            self.blobs.add_blob(group.blob, len(extents))
+        adopted_items: list[Item | None] = []
+        results = [
+            _catch_refusal(self._apply_report, report, adopted_items) for report in group.reports
+        ]
+        if sum(isinstance(item, Extent) for item in adopted_items) < len(extents):
+            self.blobs.erase_items(set(extents).difference(adopted_items))
+        return results
+
+    def _apply_report(
+        self,
+        logged: commands.LoggedReport | commands.LoggedReturn,
+        adopted_items: list[Item | None],
+    ) -> list[Outcome]:
+        """Append the items that the state now references to adopted_items."""
+        if isinstance(logged, commands.LoggedReturn):
+            self.results.merge_records(logged, adopted_items)
+            return []
+        owner, report = logged.owner, logged.report
+        record = self.owners.get_session(owner, report.session)
+        if report.number > record.report_number + 1:
+            # Its receipt would leave a gap in the hub's copy of the ledger. This error makes the
+            # owner repeat it on the same connection, and so in order.
+            raise OverloadedError(f"report {record.report_number + 1} of {owner} is not applied")
+        if report.number > record.report_number:
+            self._apply_ledger_changes(logged)
+            adopted_items.append(logged.receipt)
+            record.report_number = report.number
+            self.owner_loads[owner] = report.load
+            self.on_report(owner)
+            has_new_version = report.records_version > record.records_version
+            if record.has_returned_records and has_new_version:
+                record.records_version = report.records_version
+                clear_durable_changes(self.owners)
+                self._confirm_catalogs()
+            # A sync, a departure or a durable removal can leave only the approvers to ask.
+            if (has_new_version or report.is_complete) and self.owners.removed_names:
+                self._reopen_approvals(self.votes.list_cancelled_ids())
+            self.owners.unsaved_names.add(owner)
+        inbox = self.runs.inboxes[owner]
+        open_run_count = len(inbox)
+        outcomes = []
+        for answer, partial in zip(report.answers, logged.partials, strict=True):
+            outcome, is_adopted = self.verdicts.apply_answer(owner, answer, partial)
+            outcomes.append(outcome)
+            if is_adopted:
+                adopted_items.append(partial)
+        self.answer_counts[owner] += open_run_count - len(inbox)
+        return outcomes
+
+    def _confirm_catalogs(self) -> None:
+        for request_id, version in sorted(self.owners.catalog_versions.items()):
+            if is_catalog_durable(self.owners, version, self.votes.get_votes(request_id)):
+                self.owners.confirm_catalog(request_id)
+
+    def _apply_ledger_changes(self, logged: commands.LoggedReport) -> None:
+        owner, report = logged.owner, logged.report
+        if report.schemas and any(get_owner(name) != owner for name in report.schemas):
+            raise PermissionDeniedError(f"{owner} reported another hospital's dataset")
+        records = _list_decision_records(owner, report)
+        if logged.receipt is not None:
+            self.receipts.add_receipt(owner, logged.receipt)
+            if self.owners.is_synced(owner) and not self.owners.records[owner].origins:
+                # The first receipts of a ledger are no whole copy of it until is_complete.
+                self.owners.set_copy_state(owner, "rebooted")
+            if not self.owners.is_synced(owner):
+                self.votes.delete_records(owner, report.first_position)
+        for dataset, schema in report.schemas.items():
+            self.owners.set_schema(dataset, schema)
+        for dataset, publication_id in report.publication_ids.items():
+            self.owners.set_publication_id(owner, dataset, publication_id)
+        for budget in report.budgets:
+            self.owners.set_budget(owner, budget.dataset, budget)
+        owner_record = self.owners.records[owner]
+        self.owners.set_last_loss(owner, report.loss_position, report.loss_hash)
+        for record in records:
+            self.votes.add_record(record)
+            if record.kind == "approval" and 0 < report.loss_position < record.position:
+                self.votes.add_renewal(record)
+            elif record.kind == "block":
+                self._reopen_approvals([record.request_id])
+        if report.is_complete:
+            if not self.owners.is_synced(owner):
+                self.votes.restore_approvals(owner)
+            owner_record.acknowledged_origins = [report.ledger_origin, *report.lost_origins]
+            self.owners.set_copy_state(owner, "confirmed")
+            self.owners.add_origins(owner, [report.ledger_origin])
+            self.votes.recount_votes(owner)
+            self.on_owner_change(owner)
+
+    def _commit_archive(self, command: commands.CommitArchive) -> None:
+        self.blobs.check_quorum(command.blob)
+        if command.generation != self.blobs.generation:
+            raise ConflictError("the state has changed since the archive was planned")
+        self.blobs.advance_generation()
+        self.blobs.add_blob(command.blob, len(command.runs) + len(command.receipt_pages))
+        self.runs.archive_runs(command.runs)
+        self.receipts.archive_receipts(command.last_receipt_sequence, command.receipt_pages)
+        self.blobs.release_references(dict(command.released_counts))
+
+    def _drop_blob(self, blob_id: int, offset: int, end_offset: int) -> bool:
+        """Return whether the range was still referenced."""
+        if not self.blobs.erase_range(blob_id, offset, end_offset):
+            return False
+        self.blobs.advance_generation()
+        self.results.lose_blob(blob_id, offset, end_offset)
+        for owner in self.receipts.truncate_receipts(blob_id, offset, end_offset):
+            self.generations.lose_copy(owner)
+        return True

@@ -1,0 +1,137 @@
+"""One attempt at a run, and the table of its transitions.
+
+The normal path is RUNNING, CLOSED, FINAL. Only the package recovery causes the other events.
+"""
+
+import bisect
+import enum
+import hashlib
+
+import msgspec
+
+from riverbend.migrations.format5.closures import DELIVERED, derive_final_state
+from riverbend.migrations.format5.hub_calls import RunState
+from riverbend.migrations.format5.items import Item
+from riverbend.protocol.encoding import Count, Signed, decode
+
+
+class Phase(enum.IntEnum):
+    """The progress of an attempt."""
+
+    RUNNING = 1
+    CLOSED = 2
+    FINAL = 3
+    INTERRUPTED = 4
+    SUPERSEDED = 5
+
+
+class Event(enum.Enum):
+    """What changes the phase of an attempt."""
+
+    CLOSE = enum.auto()
+    SIGN = enum.auto()
+    END_GENERATION = enum.auto()
+    RESUME = enum.auto()
+    RETURN_CLOSURE = enum.auto()
+
+
+TRANSITIONS: dict[Phase, dict[Event, Phase]] = {
+    Phase.RUNNING: {
+        # Every owner has answered, or has been excluded at the deadline.
+        Event.CLOSE: Phase.CLOSED,
+        # The log may be an old copy, whose generation went on to close the run.
+        Event.END_GENERATION: Phase.INTERRUPTED,
+        # An earlier generation has closed the run, and a client may have seen that.
+        Event.RETURN_CLOSURE: Phase.SUPERSEDED,
+    },
+    Phase.CLOSED: {
+        # Only now is the result shown, so whoever has seen it holds a proof of it.
+        Event.SIGN: Phase.FINAL,
+        # A disk image can hold a close that was never committed, and that its history replaced.
+        Event.END_GENERATION: Phase.INTERRUPTED,
+        Event.RETURN_CLOSURE: Phase.SUPERSEDED,
+    },
+    Phase.INTERRUPTED: {
+        Event.RESUME: Phase.RUNNING,
+        Event.RETURN_CLOSURE: Phase.SUPERSEDED,
+    },
+    Phase.FINAL: {},
+    Phase.SUPERSEDED: {},
+}
+
+
+class ClockReading(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A time on the monotonic clock of one machine between two of its reboots."""
+
+    clock_id: Count = 0
+    milliseconds: Count = 0
+
+
+class Run(msgspec.Struct, array_like=True, gc=False):
+    """The lists are parallel to owners. signed is the encoded, signed RunDocument.
+
+    The defaults describe a run that was archived before state format 4.
+    """
+
+    # Unique among attempts, and increasing. Owners pull runs in this order.
+    sequence: int
+    id: str
+    researcher: str
+    signed: bytes
+    admitted_at: int
+    deadline_milliseconds: int
+    # The part of the deadline that had passed at opened_at.
+    waited_milliseconds: int
+    owners: list[str]
+    answers: list[str]
+    partials: list[Item | None]
+    # Those archives have other fields at these three indexes.
+    reserved_text: str = ""
+    reserved_number: int = 0
+    reserved_names: tuple[str, ...] = ()
+    phase: Phase = Phase.FINAL
+    generation: int = 0
+    commitments: list[bytes] = []
+    publication_ids: list[str] = []
+    opened_at: ClockReading = ClockReading()
+    # The signed ClosureDocument of a final run. One of generation 0 is signed when it is read.
+    closure: Signed | None = None
+    is_resumed: bool = False
+    # False once a known loss may have taken a closure of this attempt.
+    may_resume: bool = True
+    charges: list[int | None] = []
+    # The owners whose partial a resumption has kept, and which it has therefore not asked.
+    kept_owners: list[str] = []
+    # As in OpenRun. It stays set in later resumptions.
+    follows_loss: bool = False
+
+    @property
+    def state(self) -> RunState:
+        """The state that users see."""
+        if self.phase == Phase.FINAL:
+            return derive_final_state(self.answers)
+        return "interrupted" if self.phase == Phase.INTERRUPTED else "running"
+
+    def get_owner_index(self, owner: str) -> int:
+        """Return the index of one of the run's owners, which clients usually sort."""
+        index = bisect.bisect_right(self.owners, owner) - 1
+        return index if index >= 0 and self.owners[index] == owner else self.owners.index(owner)
+
+    def get_answer(self, owner: str) -> str:
+        """Return the answer of one of the run's owners."""
+        return self.answers[self.get_owner_index(owner)]
+
+    def list_owners(self, answer: str) -> list[str]:
+        """Return the owners that have the given answer."""
+        return [
+            name for name, item in zip(self.owners, self.answers, strict=True) if item == answer
+        ]
+
+    def list_missing_owners(self) -> list[str]:
+        """Return the owners that have delivered a partial which the hub has lost."""
+        rows = zip(self.owners, self.answers, self.partials, strict=True)
+        return [name for name, answer, item in rows if answer == DELIVERED and item is None]
+
+    def compute_digest(self) -> bytes:
+        """Return the SHA-256 of the encoded RunDocument."""
+        return hashlib.sha256(decode(self.signed, Signed).payload).digest()

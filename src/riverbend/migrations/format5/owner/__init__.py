@@ -1,0 +1,1 @@
+"""An owner's state machine of release 0.5."""

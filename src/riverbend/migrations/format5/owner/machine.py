@@ -1,0 +1,206 @@
+"""An owner's replicated state machine. It reads no clock, and a refusal has no effect."""
+
+import apsw
+
+from riverbend.migrations.format5.hub_calls import ReturnedRequest
+from riverbend.migrations.format5.identity import Identity
+from riverbend.migrations.format5.ledger import (
+    ClockEntry,
+    CommitmentEntry,
+    DayEntry,
+    DebitEntry,
+    EvidenceEntry,
+    LeaderEntry,
+    LedgerRecord,
+    LostRunsEntry,
+    LostVerdictsEntry,
+    VerdictEntry,
+    YearEntry,
+)
+from riverbend.migrations.format5.owner import commands
+from riverbend.migrations.format5.owner.budgets import Budgets
+from riverbend.migrations.format5.owner.changes import Changes
+from riverbend.migrations.format5.owner.debits import Debits
+from riverbend.migrations.format5.owner.governance import Governance
+from riverbend.migrations.format5.owner.kept_requests import KeptRequests
+from riverbend.migrations.format5.owner.ledger import Ledger
+from riverbend.migrations.format5.owner.recovery import UNCONFIRMED_MESSAGE, Recovery
+from riverbend.migrations.format5.owner.release import ReleaseRule
+from riverbend.migrations.format5.owner.slots import Slots, build_evidence_entry
+from riverbend.migrations.format5.store import Store, StoreRevocations
+from riverbend.protocol.encoding import decode_union, encode
+from riverbend.system.errors import (
+    ConflictError,
+    PermissionDeniedError,
+    RiverbendError,
+    UnavailableError,
+)
+
+_DEBIT_ENTRY_TYPES = (DebitEntry, CommitmentEntry, VerdictEntry, LostRunsEntry, LostVerdictsEntry)
+
+
+class OwnerState:
+    """Governance, budgets and debits, which all follow from the records of the ledger."""
+
+    def open(self, database: apsw.Connection) -> None:
+        """Attach to the database."""
+        self._database = database
+        self._load_parts()
+
+    def _load_parts(self) -> Recovery:
+        store = self.store = Store(self._database)
+        self.slots = Slots(store)
+        self.ledger = Ledger(store, self.apply_record)
+        self.budgets = Budgets(store, self.ledger)
+        self.governance = Governance(store, self.ledger, self.budgets)
+        parts = (self.ledger, self.governance, self.budgets)
+        self.debits = Debits(store, *parts)
+        self.changes = Changes(store, *parts)
+        self.kept_requests = KeptRequests(store, self.ledger)
+        self.release = ReleaseRule(*parts, self.debits)
+        self.recovery = Recovery(store, *parts, self.debits, self.changes, self._load_parts)
+        self.noise_secret = self.governance.read_noise_secret()
+        return self.recovery
+
+    @property
+    def session_id(self) -> bytes:
+        """That of the last StartSession, or no bytes if an epoch has begun since."""
+        return self.store.fetch_value("SELECT value FROM settings WHERE name = 'session_id'") or b""
+
+    def check_certificate(self, caller: Identity) -> None:
+        """Raise PermissionDeniedError if the stored list revokes the certificate of caller."""
+        if self.store.revocations.is_revoked(caller):
+            raise PermissionDeniedError(
+                f"certificate {caller.serial_number} was revoked", is_certificate_invalid=True
+            )
+
+    def check_session(self, session_id: bytes) -> None:
+        """Raise ConflictError for an ended session, whose positions may be of another history."""
+        if not session_id or session_id != self.session_id:
+            raise ConflictError("a later leader or epoch has ended the session")
+
+    def begin_epoch(self, is_history_lost: bool) -> None:
+        """Note that the log may have lost committed entries."""
+        self.recovery.begin_epoch(is_history_lost)
+
+    def flush(self) -> None:
+        """Write the state that is only in memory."""
+        self.store.flush_tables()
+        self.debits.flush_outbox()
+
+    def apply_record(self, record: LedgerRecord) -> None:
+        """Update the tables for the next record, whether it is new or the hub's."""
+        if isinstance(record.entry, _DEBIT_ENTRY_TYPES):
+            self.debits.apply_record(record)
+            return
+        entry = record.get_content()
+        if isinstance(entry, EvidenceEntry):
+            self.slots.apply_evidence(self.budgets.year, entry)
+        if isinstance(entry, LeaderEntry):
+            self.ledger.values["leader_position"] = record.position
+        self.budgets.apply_record(record, entry)
+        self.governance.apply_record(record, entry)
+        self.changes.apply_record(record)
+
+    def apply(self, index: int, command: bytes) -> object:
+        """Apply one command. A refusal is returned as a RiverbendError."""
+        try:
+            return self.apply_command(decode_union(command, commands.OwnerCommand))
+        except RiverbendError as error:
+            return error.with_traceback(None)
+
+    def apply_command(self, command: commands.OwnerCommand) -> object:
+        """Return the result of a decoded command, or raise its refusal."""
+        if isinstance(command, commands.RecordedCommand):
+            self.ledger.recorded_at = command.recorded_at
+        if isinstance(command, commands.CallCommand):
+            self.check_certificate(command.caller)
+        match command:
+            case commands.Hold():
+                return self.release.hold_debit(command, self.store.revocations)
+            case commands.DebitBatch():
+                self.apply_command(command.settle)
+                return [self.apply_command(hold) for hold in command.holds]
+            case commands.Settle():
+                self.check_session(command.session_id)
+                self.ledger.advance_receipted_position(command.receipted_position)
+                self.release.settle_debits(command)
+            case commands.RecordLostVerdicts():
+                self.check_session(command.session_id)
+                self.debits.append_run_ids(LostVerdictsEntry, sorted(self.debits.outbox_by_run_id))
+            case commands.Resume():
+                return self.release.resume_debit(command, self.store.revocations)
+            case commands.RaiseSlot():
+                if self.ledger.is_confirmed and (evidence := build_evidence_entry(command)):
+                    self.ledger.append_entry(evidence)
+                else:
+                    self.slots.raise_slot(self.budgets.year, command)
+            case commands.StartSession():
+                self._start_session(command)
+            case StoreRevocations():
+                self.store.store_revocations(command)
+            case commands.StoreNetworkRecords():
+                self.store.set_setting("network_records", encode(command.records))
+            case commands.KeepRequest():
+                self.kept_requests.add_request(command.request)
+            case commands.AdoptRecords() | commands.DiscardRecords():
+                self.recovery.apply_command(command)
+            case commands.RepeatRecords() | commands.ConfirmLedger() | commands.FinishFetch():
+                self.check_session(command.session_id)
+                self.recovery.apply_command(command)
+            case commands.Decide():
+                return self._decide_request(command)
+            # A change on top of an old backup could undo a later one that the backup lacks.
+            case _ if not self.ledger.is_confirmed:
+                raise UnavailableError(UNCONFIRMED_MESSAGE)
+            case commands.Veto():
+                if command.session_id is not None:
+                    self.check_session(command.session_id)
+                for entry in command.entries:
+                    is_reopened = entry.request_id in command.reopened_request_ids
+                    self.governance.veto_request(entry, is_reopened)
+            case commands.AbandonPublication():
+                self.governance.abandon_publication(command.publication_id)
+            case commands.Integrate():
+                self.governance.integrate_request(command.entry, command.dataset)
+            case commands.OpenYear():
+                if self.budgets.may_open_year(command.year):
+                    self.ledger.append_entry(YearEntry(command.year))
+            case commands.AdvanceClock():
+                if command.elapsed_until > self.budgets.elapsed_until > 0:
+                    self.ledger.append_entry(ClockEntry(command.elapsed_until))
+            case commands.RewindClock():
+                if self.budgets.may_rewind_clock(command.elapsed_until):
+                    self.ledger.append_entry(ClockEntry(command.elapsed_until))
+            case commands.SetDay():
+                if self.budgets.year and command.previous_day == self.budgets.day != command.day:
+                    self.ledger.append_entry(DayEntry(command.day))
+            case _:
+                return self.changes.apply_change(command)
+        return None
+
+    def _start_session(self, command: commands.StartSession) -> None:
+        if self.recovery.is_replaying():
+            raise ConflictError("the tables are being rebuilt from the ledger")
+        if command.session_id == self.session_id:
+            return
+        if command.loss and command.previous_session_id not in (None, self.session_id):
+            raise ConflictError("another session has started since the copies were compared")
+        self.noise_secret = self.noise_secret or command.noise_secret
+        self.store.set_setting("noise_secret", self.noise_secret)
+        self.store.set_setting("session_id", command.session_id)
+        self.ledger.append_entry(LeaderEntry(command.session_id, not self.ledger.is_confirmed))
+        if command.loss:
+            self.ledger.append_entry(command.loss)
+            self.debits.append_run_ids(LostRunsEntry, command.open_run_ids)
+
+    def _decide_request(self, command: commands.Decide) -> int | None:
+        """Return the result of Changes.apply_decision, or 0 if the decision must wait."""
+        position: int | None = 0
+        if self.ledger.is_confirmed:
+            position = self.changes.apply_decision(command)
+        else:
+            self.recovery.defer_decision(command)
+        if command.request and position is not None:
+            self.kept_requests.add_request(ReturnedRequest(command.request, command.recorded_at))
+        return position

@@ -1,0 +1,105 @@
+"""Which stored draws may answer a run. A draw is one noised copy of a question's exact values.
+
+Each debit pays for at most one draw, and lists the earlier debits whose draws its partial repeats.
+Everything here reads committed state alone, and none of it reads a value.
+"""
+
+import hashlib
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from riverbend.migrations.format5.documents import normalize_parameters
+from riverbend.migrations.format5.engine_version import get_software_version
+from riverbend.migrations.format5.ledger import DebitEntry
+from riverbend.migrations.format5.owner.commands import ReusePlan, RunTerms
+from riverbend.migrations.format5.owner.debits import Debit, Debits
+from riverbend.migrations.format5.owner.governance import Governance
+from riverbend.migrations.format5.owner.run_records import StoredDraw
+from riverbend.model.statistic import EncodedParameters
+from riverbend.protocol.encoding import encode
+
+# A takeover considers only this many of a question's newest draws.
+_MAX_SEARCHED_DRAW_COUNT = 64
+
+
+@dataclass
+class ReuseRule:
+    """A leader calls plan_run. The log calls is_plan_valid, when it applies the hold."""
+
+    _governance: Governance
+    _debits: Debits
+
+    def compute_question(
+        self,
+        run: RunTerms | DebitEntry,
+        parameters: EncodedParameters,
+        publication_id: str,
+        engine_version: bytes,
+    ) -> bytes:
+        """Return a key that is equal for the runs which may use each other's draws.
+
+        It has the random publication_id and no digest of the rows, since a hit would then show
+        that an import has changed no patient.
+        """
+        request = self._governance.requests[run.request_id, run.dataset]
+        # A zero charge shows that somebody has asked before, so both requests must allow it.
+        scope = None if request.is_shared else (run.request_id, run.researcher)
+        # A stored draw needs no repetition, so the machine that computed it does not matter.
+        software_version = get_software_version(engine_version)
+        fields = (run.dataset, publication_id, software_version, request.code_digest, scope)
+        digest = hashlib.sha256(encode((fields, normalize_parameters(parameters)))).digest()
+        # The prefix keeps the runs of one statistic on few pages of the index.
+        return request.code_digest[:4] + digest[:28]
+
+    def is_plan_valid(self, plan: ReusePlan, question: bytes, year: int, is_paced: bool) -> bool:
+        """Tell whether a run of question may still use every draw that plan names."""
+        draws = [self._debits.run_records.find_draw(question, key) for key in plan.reused_run_ids]
+        reserved_ids = self._iterate_reserved_ids(question, plan.epsilon, year, is_paced)
+        has_source = plan.reserved_run_id in reserved_ids if plan.reserved_run_id else bool(draws)
+        return has_source and all(draw and self.is_reusable(draw) for draw in draws)
+
+    def is_reusable(self, draw: StoredDraw) -> bool:
+        """A held or reserved debit may yet be refunded, and its value would then be unpaid."""
+        return draw.state == "settled" and not self._find_request_prohibition(draw)
+
+    def _find_request_prohibition(self, source: StoredDraw | DebitEntry) -> str | None:
+        """The values of a revoked request are never sent again, not even for another request."""
+        request = self._governance.requests[source.request_id, source.dataset]
+        if request.block_position:
+            return "revoked"
+        return "needs_approval" if self._governance.needs_approval(request) else None
+
+    def find_source_prohibition(self, debit: Debit) -> str | None:
+        """Return why one of the earlier draws in the partial of debit may not leave."""
+        options = debit.entry.options
+        run_ids = filter(None, (*options.reused_run_ids, options.reserved_run_id))
+        sources = filter(None, map(self._debits.find_debit, run_ids))
+        return next(filter(None, map(self._find_draw_prohibition, sources)), None)
+
+    def _find_draw_prohibition(self, debit: Debit) -> str | None:
+        """A draw that takeovers pass on belongs to all of their requests, until one is settled."""
+        while not (reason := self._find_request_prohibition(debit.entry)):
+            source_id = debit.state != "settled" and debit.entry.options.reserved_run_id
+            source = self._debits.find_debit(source_id) if source_id else None
+            # The order excludes a cycle among the debits that a recovery has repeated.
+            if not source or source.position > debit.position:
+                return None
+            debit = source
+        return reason
+
+    def _iterate_reserved_ids(
+        self, question: bytes, epsilon: int, year: int, is_paced: bool
+    ) -> Iterator[str]:
+        """Yield the debits whose draw and charge a new debit of epsilon may take over."""
+        debits, limit = self._debits, _MAX_SEARCHED_DRAW_COUNT
+        for draw in debits.run_records.list_equal_draws(question, epsilon, limit):
+            if draw.state != "reserved" or draw.was_settled:
+                continue
+            if self._find_draw_prohibition(debit := debits.read_debit(draw.position)):
+                continue
+            entry = debit.entry
+            # Without a closure, its own run may be resumed, and would then need the charge.
+            is_final = debits.run_records.find_closure(draw.run_id)
+            is_same_budget = (entry.year, entry.options.is_paced) == (year, is_paced)
+            if is_final and is_same_budget and draw.position not in debits.outbox:
+                yield draw.run_id

@@ -1,0 +1,10 @@
+"""Converts an owner's tables from format 5 to format 6."""
+
+import apsw
+
+from riverbend.migrations.format5.owner.machine import OwnerState as Format5State
+
+
+def convert_tables(old: Format5State, database: apsw.Connection, _epoch: int) -> None:
+    """Give database the tables of owner_schema.py. Open runs stay open."""
+    old.flush()
