@@ -19,7 +19,7 @@ from riverbend.consensus.records import Entry
 from riverbend.consensus.replica import Replica
 from riverbend.system.configuration import Member, NodeConfig
 from riverbend.system.errors import RiverbendError
-from riverbend.system.monitoring import configure_logging
+from riverbend.system.logs import configure_logging
 from riverbend.transport.identity import Credentials
 from tests.consensus.key_value import KeyValueStore, encode_put
 

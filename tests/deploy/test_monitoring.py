@@ -62,7 +62,7 @@ def test_disabled_monitoring_imports_no_http_library():
 def test_each_log_record_is_one_json_line_with_its_extra_fields():
     result = run_python(
         "import logging, pathlib\n"
-        "from riverbend.system.monitoring import configure_logging\n"
+        "from riverbend.system.logs import configure_logging\n"
         "configure_logging('hub-1')\n"
         "logging.info('two\\nlines', extra={'term': 4, 'path': pathlib.Path('/data')})\n"
         "logging.error('failed', exc_info=ValueError('cause'))"

@@ -118,3 +118,22 @@ def test_a_round_trip_above_the_first_timeout_is_measured(link):
         asyncio.run(send_pulls())
         assert link.estimator.transit_seconds == pytest.approx(round_trip_seconds)
     assert pulls._timeout_seconds == 4
+
+
+def test_a_burst_that_a_shaper_passes_allows_no_large_message(link):
+    estimator = link.estimator
+    estimator.record_upload(2**14, 0.002, is_full=True)
+    assert estimator.compute_slice_bytes() == estimator.compute_report_bytes() == 2**17
+    for expected in (2**19, 2**21):
+        estimator.record_upload(estimator.compute_slice_bytes(), 0.01, is_full=True)
+        assert estimator.compute_slice_bytes() == expected
+    link.complete_calls(11)
+    assert estimator.compute_slice_bytes() == estimator.compute_report_bytes() == 2**17
+
+
+def test_a_late_report_lowers_the_rate_although_it_was_not_full(link):
+    estimator = link.estimator
+    estimator.record_upload(2**21, 0.01, is_full=True)
+    assert estimator.compute_report_bytes() > 960_000
+    estimator.record_upload(960_000, 15, is_full=False)
+    assert estimator.compute_report_bytes() == pytest.approx(64_000, rel=0.01)

@@ -136,3 +136,17 @@ def test_a_certificate_counts_as_expired_only_if_two_replicas_say_so(start_group
             assert isinstance(call.exception(), PermissionDeniedError) == (refusal_count == 2)
 
     asyncio.run(check())
+
+
+def test_a_ping_that_shares_a_write_with_a_large_call_waits_for_it(start_group):  # noqa: F811
+    async def check():
+        async with start_group() as (client, _, _):
+            current = client._current
+            while current._ping:
+                await asyncio.sleep(0.01)
+            current._ping_time -= endpoint.REVOCATION_REFRESH_SECONDS
+            reply = current.send_call(encode(PublishRevocations(bytes(2**21))))
+            assert current._ping_drain_time >= current._call_time + 1
+            await reply
+
+    asyncio.run(check())

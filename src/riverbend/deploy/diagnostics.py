@@ -25,7 +25,7 @@ from riverbend.protocol.calls import NodeStatus
 from riverbend.system.configuration import HUB_GROUP, Member, NodeConfig, get_node_role
 from riverbend.system.errors import RiverbendError
 from riverbend.transport.identity import Credentials, load_certificate
-from riverbend.transport.sockets import bind_socket, dial
+from riverbend.transport.sockets import PROXY_ADVICE, bind_socket, dial
 
 _EXPIRY_WARNING = datetime.timedelta(days=30)
 _MIN_FREE_BYTES = 2**30
@@ -172,7 +172,8 @@ async def _check_network(config: NodeConfig) -> list[Finding]:
             offsets.append(reply.clock - time.time())
         else:
             result: Literal["warning", "failed"] = "warning" if is_hub_reachable else "failed"
-            findings.append(Finding(f"hub {address}", result, str(reply)))
+            advice = "" if is_hub_reachable or config.proxy else f"; {PROXY_ADVICE}"
+            findings.append(Finding(f"hub {address}", result, f"{reply}{advice}"))
     return [*findings, _check_clock(offsets)]
 
 

@@ -22,7 +22,7 @@ from riverbend.node.memory import release_memory_when_idle
 from riverbend.protocol.encoding import prepare_decoders
 from riverbend.system.configuration import NodeConfig, load_config
 from riverbend.system.core_dumps import disable_core_dumps
-from riverbend.system.monitoring import configure_logging
+from riverbend.system.logs import configure_logging
 from riverbend.system.processes import ForkServer, send_descriptors, serve_forks
 from riverbend.system.tracing import configure_tracing
 from riverbend.transport.identity import Credentials
@@ -131,5 +131,5 @@ def run_template(set_up_child: ChildSetup) -> NoReturn:
     try:
         uvloop.run(serve())
     except BaseException:
-        _logger.exception("a child process failed")
+        _logger.critical("a child process failed", exc_info=True)
     os._exit(1)

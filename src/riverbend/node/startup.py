@@ -13,7 +13,7 @@ from riverbend.system.configuration import NodeConfig, load_config
 from riverbend.system.core_dumps import disable_core_dumps
 from riverbend.system.errors import InvalidRequestError, RiverbendError
 from riverbend.system.files import try_lock_file
-from riverbend.system.monitoring import configure_logging
+from riverbend.system.logs import configure_logging
 from riverbend.system.processes import ForkServer
 from riverbend.system.tracing import configure_tracing
 

@@ -1,4 +1,4 @@
-"""Structured logs, Prometheus metrics and the health endpoint of a node.
+"""Prometheus metrics and the health endpoint of a node.
 
 aiohttp and prometheus_client are imported only when the endpoints are enabled, because they
 would otherwise add to the start-up time and memory of every node.
@@ -6,11 +6,8 @@ would otherwise add to the start-up time and memory of every node.
 
 import asyncio
 import bisect
-import datetime
 import importlib
 import itertools
-import logging
-import sys
 from collections.abc import Awaitable, Callable, Iterator
 from typing import TYPE_CHECKING, Literal
 
@@ -21,7 +18,6 @@ from riverbend.system.configuration import split_address
 if TYPE_CHECKING:
     import prometheus_client
 
-_STANDARD_RECORD_FIELDS = {*vars(logging.makeLogRecord({})), "message", "asctime"}
 _BOUNDS_SECONDS = (0.01, 0.03, 0.1, 0.3, 1.0, 3.0, 10.0, 30.0)
 
 
@@ -70,36 +66,6 @@ class DurationHistogram:
             Sample(self._total_seconds, {}, "_sum"),
         ]
         return Metric(self._name, self._description, "histogram", samples)
-
-
-class _JsonFormatter(logging.Formatter):
-    def __init__(self, node_name: str) -> None:
-        super().__init__()
-        self._node_name = node_name
-
-    def format(self, record: logging.LogRecord) -> str:
-        created = datetime.datetime.fromtimestamp(record.created, datetime.UTC)
-        fields: dict[str, object] = {
-            "time": created.isoformat(timespec="milliseconds"),
-            "level": record.levelname.lower(),
-            "node": self._node_name,
-            "logger": record.name,
-            "message": record.getMessage(),
-        }
-        for name, value in vars(record).items():
-            if name not in _STANDARD_RECORD_FIELDS:
-                fields.setdefault(name, value)
-        if record.exc_info:
-            fields["exception"] = self.formatException(record.exc_info)
-        return msgspec.json.encode(fields, enc_hook=str).decode()
-
-
-def configure_logging(node_name: str) -> None:
-    """Write log records and warnings to stderr as JSON lines, keeping their `extra` fields."""
-    handler = logging.StreamHandler(sys.stderr)
-    handler.setFormatter(_JsonFormatter(node_name))
-    logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
-    logging.captureWarnings(True)
 
 
 class _Collector:

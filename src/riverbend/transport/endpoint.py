@@ -27,7 +27,10 @@ PING_TIMEOUT_SECONDS = 0.1
 _DELAY_FACTOR = 2
 _MIN_BYTES_PER_SECOND = 2**21
 _TRANSFER_TIMEOUT_SECONDS = 1.0
-# A connection that leaves a call unanswered for this long is replaced.
+# A firewall may have dropped a connection whose calls get no byte. It is pinged after this long,
+# and after as long again a second connection is dialed, which replaces it if it is still silent.
+_REPLACEMENT_STEP_SECONDS = 1.25
+# After this long it is closed in any case.
 _MAX_SILENCE_SECONDS = 10.0
 # A dial and a call take about this many iterations of the event loop, each as long as its lag.
 _LAG_FACTOR = 10
@@ -85,6 +88,8 @@ class Endpoint:
         self._silence_timer = Timer(self._check_silence)
         # When the silence check is due, or infinity once its timeout has been extended.
         self._check_time = -math.inf
+        self._replacement_timer = Timer(self._replace_if_silent)
+        self._replacement_ping: asyncio.Future[bytes] | None = None
 
     @property
     def is_connected(self) -> bool:
@@ -154,13 +159,12 @@ class Endpoint:
         return self._dialing
 
     def refresh_connection(self) -> None:
-        """Close a revoked or dead connection. Ask a live one for its revocation list if due."""
+        """Close a revoked connection. Ask another for its revocation list if that is due."""
         connection = self._connection
         if not connection or connection.is_closed or self.enforce_revocations():
             return
-        if connection.get_silence_seconds() > _MAX_SILENCE_SECONDS:
-            connection.close(UnavailableError(f"{self.address} does not answer"))
-        elif asyncio.get_running_loop().time() - self._ping_time >= REVOCATION_REFRESH_SECONDS:
+        self._replacement_timer.schedule_after(_REPLACEMENT_STEP_SECONDS)
+        if asyncio.get_running_loop().time() - self._ping_time >= REVOCATION_REFRESH_SECONDS:
             self._send_ping(connection)
 
     def get_pending_list_check(self) -> "asyncio.Future[Any] | None":
@@ -171,9 +175,10 @@ class Endpoint:
 
     def send_call(self, body: bytes) -> "asyncio.Future[bytes]":
         """Return the future of the encoded reply. A link failure gives UnavailableError."""
-        self.refresh_connection()
         now = self._call_time = asyncio.get_running_loop().time()
         self._drain_time = max(self._drain_time, now) + len(body) / _MIN_BYTES_PER_SECOND
+        # Its ping shares a TLS record with the call, so the ping's timeout must count the call.
+        self.refresh_connection()
         if self._connection and not self._connection.is_closed:
             return self._connection.call(body)
         return asyncio.ensure_future(self._dial_and_call(body))
@@ -184,8 +189,9 @@ class Endpoint:
             async with asyncio.timeout(timeout_seconds):
                 return call.decode_reply(await self.send_call(encode(call)))
         except TimeoutError:
+            problem = "did not answer" if self.is_connected else "accepted no connection"
             raise UnavailableError(
-                f"{self.address} did not answer within {timeout_seconds:g} s"
+                f"{self.address} {problem} within {timeout_seconds:g} s"
             ) from None
 
     def watch_silence(
@@ -212,7 +218,28 @@ class Endpoint:
         if self._connection:
             self._connection.close()
         self._silence_timer.cancel()
+        self._replacement_timer.cancel()
         self._silence = None
+
+    def _replace_if_silent(self) -> None:
+        """Runs while calls are outstanding, also if their callers have given up."""
+        connection = self._connection
+        if not connection or not connection.get_call_count():
+            return
+        step_seconds = _REPLACEMENT_STEP_SECONDS + self._compute_ping_timeout()
+        silence_seconds = connection.get_silence_seconds()
+        is_pinged = self._replacement_ping and not self._replacement_ping.done()
+        if silence_seconds < step_seconds:
+            step_seconds -= silence_seconds
+        elif not is_pinged:
+            # A health check proves nothing here, since a running replica may withhold its reply.
+            self._replacement_ping = connection.ping(b"", False)
+            self._replacement_ping.add_done_callback(discard_outcome)
+        elif silence_seconds > _MAX_SILENCE_SECONDS:
+            connection.close(UnavailableError(f"{self.address} does not answer"))
+        else:
+            self.start_dial()
+        self._replacement_timer.reschedule_after(step_seconds)
 
     async def _dial_and_call(self, body: bytes) -> bytes:
         connection = self._connection
@@ -251,7 +278,13 @@ class Endpoint:
         if self._expected_name not in ("", name):
             connection.close()
             raise UnavailableError(f"{self.address} is {name}, expected {self._expected_name}")
+        if (previous := self._connection) and not previous.is_closed:
+            if previous.get_silence_seconds() < loop.time() - start_time:
+                connection.close()
+                return previous
+            previous.close(UnavailableError(f"the connection to {self.address} was dropped"))
         self._connection = connection
+        self._replacement_timer.schedule_after(_REPLACEMENT_STEP_SECONDS)
         # A slow handshake does not count against the first call's hedge delay.
         connection.progress_notice_time = self._call_time = loop.time()
         self.round_trip_seconds = (loop.time() - start_time) / 2

@@ -39,6 +39,7 @@ from riverbend.transport.endpoint import (
 )
 from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection
+from riverbend.transport.sockets import PROXY_ADVICE, is_external_dial
 
 DEFAULT_HEDGE_SECONDS = 1.0
 # The first replies of a new or idle client wait for a second replica's revocation list, until that
@@ -91,6 +92,7 @@ class GroupClient:
         }
         self.endpoints = [self._endpoints_by_address[address] for address in addresses]
         self._group = group
+        self._may_need_proxy = not proxy and is_external_dial(credentials, group)
         # A random order spreads the clients of a failed replica over all the others.
         self._shuffled_endpoints = list(self._endpoints_by_address.values())
         random.shuffle(self._shuffled_endpoints)
@@ -214,6 +216,8 @@ class GroupClient:
             for attempt in attempts:
                 if not attempt.cancel():
                     discard_outcome(attempt)
+        if self._may_need_proxy and not any(item.peer_name for item in self.endpoints):
+            cause += f"; {PROXY_ADVICE}"
         raise UnavailableError(
             f"{self._group} is unavailable after {timeout_seconds:g} s ({cause}); "
             "the call may still apply, and repeating it is safe"

@@ -3,36 +3,69 @@
 import asyncio
 import collections
 import contextlib
+import errno
+import math
 import resource
 import select
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine, Iterator
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
 
 from riverbend.protocol.encoding import decode
-from riverbend.system.configuration import split_address
+from riverbend.system.caches import LruCache
+from riverbend.system.configuration import HUB_GROUP, split_address
 from riverbend.system.errors import InvalidRequestError, UnavailableError
+from riverbend.system.timers import TIMER_RESOLUTION_SECONDS
+from riverbend.transport import routes
 from riverbend.transport.identity import NODE_ROLES, Credentials
 from riverbend.transport.rpc import Connection
 from riverbend.transport.tls import ConditionChooser, HandshakeDeclinedError, TlsStream
 
 CONNECT_TIMEOUT_SECONDS = 10.0
+PROXY_ADVICE = (
+    "if the hub is reachable only through a proxy, set `proxy` in the profile or node.toml"
+)
+# The next route is tried after the first, or after the second while a server may only be busy.
+_ATTEMPT_DELAY_SECONDS, _HANDSHAKE_DELAY_SECONDS = 0.25, 1.5
 _ACCEPT_TIMEOUT_SECONDS = 30.0
 _HANDSHAKE_SECONDS_PER_ITERATION = 0.002
 _BACKLOG = 4096
 # The descriptors that accepted connections leave for files and for dialed connections.
 _RESERVED_DESCRIPTOR_COUNT = 256
+# The IP address that is tried first, by the resolved host name and the target's host and port.
+_working_ip_addresses: LruCache[tuple[str, str, int], str] = LruCache(1024)
 
 
 def bind_socket(address: str, listen_host: str = "") -> socket.socket:
-    """Return a listening socket on the port of address, and on listen_host or else its host."""
+    """Return a listening socket on the port of address, and on listen_host or else its host.
+
+    A host name stands for the first of its IP addresses that this machine has, IPv4 first. The
+    host "::" accepts both families.
+    """
     host, port = split_address(address)
-    host = listen_host or host
+    host = listen_host.strip("[]") or host
+    errors: list[OSError | UnicodeError] = []
     try:
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        return socket.create_server((host, port), family=family, backlog=_BACKLOG)
-    except OSError as error:
-        raise InvalidRequestError(f"cannot listen on {host}:{port}: {error}") from None
+        records = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    except (OSError, UnicodeError) as error:
+        records, errors = [], [error]
+    for family, _, _, _, local_address in sorted(records, key=lambda r: r[0] != socket.AF_INET):
+        try:
+            is_dual = host == "::" and socket.has_dualstack_ipv6()
+            listener = socket.create_server(
+                local_address, family=family, backlog=_BACKLOG, dualstack_ipv6=is_dual
+            )
+        except OSError as error:
+            errors.append(error)
+            if error.errno not in (errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT):
+                break
+        else:
+            routes.set_socket_options(listener)
+            return listener
+    raise InvalidRequestError(f"cannot listen on {host}:{port}: {errors[-1]}")
 
 
 class _HandshakeQueue:
@@ -161,6 +194,148 @@ async def listen(
     return await loop.create_server(create_stream, sock=listener, backlog=_BACKLOG)
 
 
+_Attempt = Callable[[], Coroutine[Any, Any, Connection]]
+
+
+@dataclass
+class _Dial:
+    """Tries the routes to one address with staggered starts, as RFC 8305 describes.
+
+    A route wins only with its handshake, since a stale IP address may accept connections.
+    """
+
+    host: str
+    port: int
+    credentials: Credentials
+    group: str
+    choose_condition: ConditionChooser | None
+    # The number of attempts that are connected to a server or a proxy, and wait for it.
+    _connected_count: int = 0
+
+    async def connect_directly(self) -> Connection:
+        return await self._race_ip_addresses(self.host, self._shake_hands)
+
+    async def connect_through_proxy(self, proxy: routes.Proxy) -> Connection:
+        return await self._race_ip_addresses(proxy.host, partial(self._open_tunnel, proxy))
+
+    async def connect_through_variable(self, name: str, url_text: str) -> Connection:
+        try:
+            return await self.connect_through_proxy(routes.parse_proxy(url_text))
+        except HandshakeDeclinedError:
+            raise
+        except (OSError, InvalidRequestError) as error:
+            raise OSError(f"through the proxy in {name}: {_describe_error(error)}") from None
+
+    async def _race_ip_addresses(
+        self, host: str, connect: Callable[[str], Coroutine[Any, Any, Connection]]
+    ) -> Connection:
+        async def attempt(ip_address: str) -> Connection:
+            connection = await connect(ip_address)
+            _working_ip_addresses.store_value(key, ip_address)
+            return connection
+
+        key = (host, self.host, self.port)
+        ip_addresses = await routes.resolve_host(host)
+        if len(ip_addresses) == 1:
+            return await connect(ip_addresses[0])
+        ip_addresses.sort(key=lambda item: item != _working_ip_addresses.find_value(key))
+        return await self.race_attempts([partial(attempt, item) for item in ip_addresses])
+
+    async def race_attempts(self, attempts: list[_Attempt]) -> Connection:
+        """Start each attempt once the previous has failed or is late. Return the first result."""
+        loop = asyncio.get_running_loop()
+        tasks: list[asyncio.Task[Connection]] = []
+        causes: list[str] = []
+        start_time = -math.inf
+        try:
+            while attempts or tasks:
+                delay_seconds = (
+                    _HANDSHAKE_DELAY_SECONDS if self._connected_count else _ATTEMPT_DELAY_SECONDS
+                )
+                if attempts and loop.time() >= start_time + delay_seconds:
+                    start_time = loop.time()
+                    tasks.append(asyncio.create_task(attempts.pop(0)()))
+                timeout = _ATTEMPT_DELAY_SECONDS + TIMER_RESOLUTION_SECONDS if attempts else None
+                await asyncio.wait(tasks, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+                for task in [task for task in tasks if task.done()]:
+                    tasks.remove(task)
+                    error = task.exception()
+                    if not isinstance(error, OSError) or isinstance(error, HandshakeDeclinedError):
+                        return task.result()
+                    causes.append(_describe_error(error))
+                    start_time = -math.inf
+            raise OSError("; ".join(dict.fromkeys(causes)))
+        finally:
+            for task in tasks:
+                task.cancel()
+                task.add_done_callback(_close_result)
+
+    async def _open_tunnel(self, proxy: routes.Proxy, ip_address: str) -> Connection:
+        family = routes.get_address_family(ip_address)
+        with socket.socket(family, socket.SOCK_STREAM, socket.IPPROTO_TCP) as tunnel:
+            tunnel.setblocking(False)
+            await asyncio.get_running_loop().sock_connect(tunnel, (ip_address, proxy.port))
+            with self._count_connected():
+                authority = routes.format_authority(self.host, self.port)
+                await routes.request_tunnel(tunnel, proxy, authority)
+            return await self._shake_hands(tunnel.dup())
+
+    @contextlib.contextmanager
+    def _count_connected(self) -> Iterator[None]:
+        self._connected_count += 1
+        try:
+            yield
+        finally:
+            self._connected_count -= 1
+
+    async def _shake_hands(self, route: str | socket.socket) -> Connection:
+        """route is an IP address, or an open tunnel."""
+        loop, credentials, connection = asyncio.get_running_loop(), self.credentials, Connection()
+        stream = TlsStream(
+            lambda: credentials.tls_context,
+            connection,
+            False,
+            CONNECT_TIMEOUT_SECONDS,
+            self.choose_condition,
+        )
+        try:
+            if isinstance(route, str):
+                await loop.create_connection(lambda: stream, route, self.port)
+            else:
+                await loop.create_connection(lambda: stream, sock=route)
+            if not stream.is_closing():
+                routes.set_socket_options(stream.get_extra_info("socket"))
+            with self._count_connected():
+                await stream.handshake
+        except (asyncio.CancelledError, OSError) as error:
+            stream.discard()
+            if isinstance(error, HandshakeDeclinedError) and not stream.is_conditional:
+                raise ConnectionError(str(error)) from None
+            raise
+        peer = None if connection.is_closed else connection.peer
+        if not peer or peer.role not in NODE_ROLES or peer.group != self.group:
+            connection.close()
+            raise ConnectionError(f"it did not present a valid node certificate of {self.group}")
+        if credentials.revocations.is_revoked(peer):
+            connection.close()
+            raise ConnectionError(f"the certificate of {peer.name} is revoked")
+        return connection
+
+
+def _close_result(attempt: "asyncio.Task[Connection]") -> None:
+    if not attempt.cancelled() and not attempt.exception():
+        attempt.result().close()
+
+
+def _describe_error(error: Exception) -> str:
+    return str(error) or type(error).__name__
+
+
+def is_external_dial(credentials: Credentials, group: str) -> bool:
+    """Return whether a dial to group leaves the caller's site, and so may need a proxy."""
+    return group == HUB_GROUP and credentials.identity.role != "hub"
+
+
 async def dial(
     address: str,
     credentials: Credentials,
@@ -170,47 +345,28 @@ async def dial(
 ) -> Connection:
     """Connect to a node of the given group, or raise UnavailableError.
 
-    A conditional handshake may also raise HandshakeDeclinedError.
+    A conditional handshake may also raise HandshakeDeclinedError. Without proxy, an external dial
+    that fails or is late also tries the environment's proxy. That comes second, because a proxy
+    for web traffic often refuses the hub's port.
     """
     host, port = split_address(address)
-    loop = asyncio.get_running_loop()
-    connection = Connection()
-    stream = TlsStream(
-        lambda: credentials.tls_context,
-        connection,
-        False,
-        CONNECT_TIMEOUT_SECONDS,
-        choose_condition,
-    )
+    state = _Dial(host, port, credentials, group, choose_condition)
     try:
         async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
             if proxy:
-                tunnel = await asyncio.to_thread(_open_tunnel, proxy, host, port)
-                tunnel.setblocking(False)
-                await loop.create_connection(lambda: stream, sock=tunnel)
-            else:
-                await loop.create_connection(lambda: stream, host, port)
-            await stream.handshake
-    except asyncio.CancelledError:
-        stream.discard()
+                return await state.connect_through_proxy(routes.parse_proxy(proxy))
+            if is_external_dial(credentials, group) and (
+                variable := routes.find_environment_proxy(host, port)
+            ):
+                fallback = partial(state.connect_through_variable, *variable)
+                return await state.race_attempts([state.connect_directly, fallback])
+            return await state.connect_directly()
+    except HandshakeDeclinedError:
         raise
     except OSError as error:
-        stream.discard()
-        if stream.is_conditional and isinstance(error, HandshakeDeclinedError):
-            raise
-        cause = str(error) or type(error).__name__
-        raise UnavailableError(f"cannot connect to {address}: {cause}") from None
-    if (
-        connection.is_closed
-        or connection.peer.role not in NODE_ROLES
-        or connection.peer.group != group
-    ):
-        connection.close()
-        raise UnavailableError(f"{address} did not present a valid node certificate of {group}")
-    if credentials.revocations.is_revoked(connection.peer):
-        connection.close()
-        raise UnavailableError(f"the certificate of {connection.peer.name} is revoked")
-    return connection
+        route = " through the proxy" if proxy else ""
+        message = f"cannot connect to {address}{route}: {_describe_error(error)}"
+        raise UnavailableError(message) from None
 
 
 async def attach_socket(
@@ -220,31 +376,3 @@ async def attach_socket(
     loop = asyncio.get_running_loop()
     _, connection = await loop.create_unix_connection(lambda: Connection(on_open), sock=stream)
     return connection
-
-
-def _open_tunnel(proxy: str, host: str, port: int) -> socket.socket:
-    from base64 import b64encode
-    from http.client import HTTPConnection, HTTPException
-    from urllib.parse import unquote, urlsplit
-
-    url = urlsplit(proxy)
-    if url.scheme != "http" or not url.hostname:
-        raise InvalidRequestError("proxy is not of the form http://[user:password@]host:port")
-    authority = f"[{host}]:{port}" if ":" in host else f"{host.encode('idna').decode()}:{port}"
-    headers = {"Host": authority}
-    if url.username:
-        secret = f"{unquote(url.username)}:{unquote(url.password or '')}"
-        headers["Proxy-Authorization"] = "Basic " + b64encode(secret.encode()).decode()
-    client = HTTPConnection(url.hostname, url.port, timeout=CONNECT_TIMEOUT_SECONDS)
-    # Before Python 3.12, set_tunnel sends neither the Host header nor an IPv6 address's brackets.
-    with contextlib.closing(client):
-        client.request("CONNECT", authority, headers=headers)
-        # The client closes its own descriptor with the response.
-        with client.sock.dup() as tunnel:
-            try:
-                with client.getresponse() as response:
-                    if response.status // 100 != 2:
-                        raise OSError(f"the proxy answered {response.status} {response.reason!r}")
-            except HTTPException as error:
-                raise OSError(f"malformed reply from the proxy: {error!r}") from None
-            return socket.socket(fileno=tunnel.detach())

@@ -29,6 +29,9 @@ _MAX_REPORT_AGE_SECONDS = 10.0
 # The envelopes in reports may take the first time, and a slice the second, beyond their latency.
 _REPORT_SECONDS, _SLICE_SECONDS = 1.0, 0.4
 _MIN_SLICE_BYTES, _MAX_SLICE_BYTES = 2**14, 2**21
+# A rate is no proof for a far larger message: a traffic shaper passes a burst, and an idle link may
+# have narrowed. So a message has at most this size, or a multiple of a recent and timely one's.
+_INITIAL_MESSAGE_BYTES, _GROWTH_FACTOR, _PROOF_SECONDS = 2**17, 4, 10.0
 _MAX_OVERLAPPING_REPLY_COUNT = 16
 
 
@@ -84,6 +87,8 @@ class LinkEstimator:
         self._upload_seconds_per_byte = 1 / _UNMEASURED_BYTES_PER_SECOND
         # It includes the latency, so that no message is sized by a rate that the link lacks.
         self._message_seconds_per_byte = self._upload_seconds_per_byte
+        # The largest recent message that arrived in time, and the time of the pull before it.
+        self._proven_byte_count, self._proof_time = 0, -math.inf
         self._padding_time = -math.inf
         # The last result of choose_padding_bytes, before the envelope's length capped it.
         self._padding_limit_bytes = _BASE_PADDING_BYTES
@@ -144,6 +149,7 @@ class LinkEstimator:
     def record_report(self, sent_at: float, now: float, byte_count: int) -> None:
         """Note a report's reply. byte_count is what was outstanding at sent_at, with the report."""
         seconds = now - sent_at
+        self._record_proof(byte_count, seconds)
         if byte_count < _MIN_MEASURED_BYTES:
             self._reports.add_sample(sent_at, now, seconds)
             self._commit_seconds = seconds
@@ -157,8 +163,27 @@ class LinkEstimator:
     def record_upload(self, byte_count: int, seconds: float, is_full: bool) -> None:
         """Note a slice or a report. Unless is_full, latency or others may have taken the time."""
         seconds_per_byte = max(seconds, TIMER_RESOLUTION_SECONDS) / max(byte_count, 1)
-        if is_full or seconds_per_byte < self._message_seconds_per_byte:
+        self._record_proof(byte_count, seconds)
+        is_late = byte_count >= _MIN_MEASURED_BYTES and seconds > self._compute_report_seconds()
+        if is_full or is_late or seconds_per_byte < self._message_seconds_per_byte:
             self._message_seconds_per_byte = seconds_per_byte
+
+    def _record_proof(self, byte_count: int, seconds: float) -> None:
+        if seconds <= self._compute_report_seconds() and byte_count >= self._get_proven_bytes():
+            self._proven_byte_count, self._proof_time = byte_count, self._pulls.sample_time
+
+    def _get_proven_bytes(self) -> int:
+        is_recent = self._pulls.sample_time <= self._proof_time + _PROOF_SECONDS
+        return self._proven_byte_count * is_recent
+
+    def _compute_message_bytes(self, seconds: float) -> int:
+        """Return the size of a message that is known to take at most seconds."""
+        max_byte_count = max(_GROWTH_FACTOR * self._get_proven_bytes(), _INITIAL_MESSAGE_BYTES)
+        return min(int(seconds / self._message_seconds_per_byte), max_byte_count)
+
+    def _compute_report_seconds(self) -> float:
+        # A small report may have waited for a slice, which is no latency of the link or the hub.
+        return max(_REPORT_SECONDS + 2 * self.round_trip_seconds, 2 * self._commit_seconds)
 
     def estimate_upload_seconds(self, byte_count: int) -> float:
         """Return the time that slices of byte_count bytes need."""
@@ -166,15 +191,12 @@ class LinkEstimator:
 
     def compute_slice_bytes(self) -> int:
         """Return the size of the next slice."""
-        seconds = _SLICE_SECONDS + 2 * self.round_trip_seconds
-        byte_count = int(seconds / self._message_seconds_per_byte)
+        byte_count = self._compute_message_bytes(_SLICE_SECONDS + 2 * self.round_trip_seconds)
         return min(max(byte_count, _MIN_SLICE_BYTES), _MAX_SLICE_BYTES)
 
     def compute_report_bytes(self) -> int:
         """Return how many bytes of envelopes may be outstanding in reports."""
-        # A small report may have waited for a slice, which is no latency of the link or the hub.
-        seconds = max(_REPORT_SECONDS + 2 * self.round_trip_seconds, 2 * self._commit_seconds)
-        return max(int(seconds / self._message_seconds_per_byte), _MIN_MEASURED_BYTES)
+        return max(self._compute_message_bytes(self._compute_report_seconds()), _MIN_MEASURED_BYTES)
 
     def estimate_delivery_seconds(self, byte_count: int) -> float:
         """Return the time that a report needs if byte_count bytes must be transferred first."""
