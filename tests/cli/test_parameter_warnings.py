@@ -10,7 +10,6 @@ import yarl
 from riverbend import InvalidRequestError
 from riverbend.console.server import serve_console
 from tests.console.studies import approve_study, submit_study
-from tests.inference.life_tables import FOLLOW_UPS, LIMITS, build_request_source
 
 WARNING = "diagnosis_code never starts with 'I214'. Import writes 'I21.4'."
 
@@ -72,9 +71,11 @@ def test_the_console_refuses_such_a_run(cluster, request_id):
         assert rika.get_request(request_id).run_count == 0
 
 
-def test_request_submit_states_that_a_life_table_would_be_refused(cli, cluster, tmp_path):
-    source = build_request_source(FOLLOW_UPS["last visit"], LIMITS[0])
-    path = tmp_path / "survival.toml"
-    path.write_bytes(msgspec.toml.encode(source | {"datasets": cluster.datasets}))
+def test_request_submit_states_that_an_estimate_would_be_refused(cli, cluster, tmp_path):
+    sql = """SELECT sex, count(DISTINCT patient_id) AS n, sum(length_of_stay) AS days FROM visits
+        GROUP BY sex HAVING n > 9"""
+    source = {"title": "t", "purpose": "p", "epsilon": 1, "max_runs": 1, "max_rows_per_patient": 9}
+    path = tmp_path / "selected.toml"
+    path.write_bytes(msgspec.toml.encode(source | {"sql": sql, "datasets": cluster.datasets}))
     output = cli.run("request", "submit", path, "--profile", cluster.get_profile_path("rika"))
-    assert "A survival estimate over t would be refused" in " ".join(output.stderr.split())
+    assert "An estimate from the result would be refused" in " ".join(output.stderr.split())

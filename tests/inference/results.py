@@ -5,6 +5,7 @@ import functools
 
 import numpy as np
 
+from riverbend import inference
 from riverbend.aggregator.combine import combine_partials
 from riverbend.aggregator.totals import add_partials
 from riverbend.model.epsilon import parse_epsilon
@@ -22,6 +23,10 @@ STATISTICS = {
     "life_table": ("count_if(died) AS deaths, count(*) AS patients", ["month"]),
     "means": ("count(*) AS patients, avg(age) AS mean_age, stddev(age) AS age_deviation", []),
 }
+
+estimate_stated_survival = functools.partial(
+    inference.estimate_survival, is_follow_up_complete=True
+)
 
 
 @dataclasses.dataclass

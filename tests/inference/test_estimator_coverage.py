@@ -10,7 +10,7 @@ import pytest
 
 from riverbend import inference
 from tests.inference import results
-from tests.inference.results import draw_patients, run_statistic
+from tests.inference.results import draw_patients, estimate_stated_survival, run_statistic
 
 DATASET_COUNT = 2000
 # Patients, epsilon and hospitals. Noise is either like the sampling error, or dominates it.
@@ -47,7 +47,7 @@ def list_estimates(name, result):
         yield "mean", means.rows[1], results.MEAN_AGES[1]
         yield "difference", inference.estimate_mean_difference(result, *MEANS, "treated"), 3
     else:
-        rows = inference.estimate_survival(result, "month", *COUNTS, by="treated").rows[:60]
+        rows = estimate_stated_survival(result, "month", *COUNTS, by="treated").rows[:60]
         estimates = [row["estimate"] for row in rows if row["estimate"] is not None]
         assert estimates == sorted(estimates, reverse=True) and estimates[0] <= 1
         for month in (11, 35, 55):

@@ -13,7 +13,6 @@ from unittest import mock
 
 import pandas
 import pytest
-from msgspec import UNSET
 from msgspec.structs import replace
 
 import riverbend
@@ -24,9 +23,7 @@ from riverbend.client.asynchronous import AsyncClient
 from riverbend.client.fit import Fit
 from riverbend.model.design import FIT_ID, FIT_ROUND, build_design
 from riverbend.protocol.documents import RunLimits
-from riverbend.protocol.hub_calls import ListDatasets
 from riverbend.storage.snapshot import open_snapshot
-from riverbend.transport.group import GroupClient
 from tests.cli.conftest import cli  # noqa: F401
 from tests.console.studies import approve_study, submit_study
 from tests.deploy.waiting import wait_until
@@ -274,39 +271,6 @@ def test_model_whose_patients_have_several_rows_has_no_estimate(cluster, rika):
         pytest.raises(riverbend.InvalidRequestError, match="one row per patient"),
     ):
         rika.resubmit_request(request.id)
-
-
-def test_an_earlier_life_table_gets_and_keeps_the_schemas_of_its_run(cluster, rika):
-    sql = """SELECT age // 20 AS t, count(*) AS n, count_if(sex = 'F') AS d FROM (SELECT max(age)
-        AS age, max(sex) AS sex FROM visits GROUP BY patient_id) WHERE age <= 110 GROUP BY 1"""
-    request = approve_request(cluster, rika, sql=sql, keys={}, catalog=True)
-    current = rika.wait_for_result(rika.submit_run(request.id).id)
-    expected = inference.estimate_survival(current, "t", "d", "n").rows
-    assert not current.run_schemas.schemas
-    draft = request.document.draft
-    draft = replace(draft, statistic=replace(draft.statistic, version=4))
-    limits = RunLimits(replace(request.document, draft=draft, redundant_tests=UNSET))
-    loader = mock.AsyncMock(return_value=(current.signed_request, limits))
-    call_group = GroupClient.call
-
-    async def call_without_datasets(self, call, *arguments, **options):
-        if isinstance(call, ListDatasets):
-            raise riverbend.UnavailableError("the hub is down")
-        return await call_group(self, call, *arguments, **options)
-
-    def read_without_datasets():
-        with mock.patch.object(GroupClient, "call", call_without_datasets):
-            return rika.wait_for_result(current.run.id)
-
-    with mock.patch.object(AsyncClient, "_load_request", loader):
-        unproven, results = read_without_datasets(), [rika.wait_for_result(current.run.id)]
-        query = "SELECT t, sum(n) AS n, sum(d) AS d FROM cells GROUP BY t"
-        results += [read_without_datasets(), rika.query_catalog(request.id, query)]
-    assert unproven.rows == current.rows
-    with pytest.raises(riverbend.InvalidRequestError, match="patients with a later time"):
-        inference.estimate_survival(unproven, "t", "d", "n")
-    for result in results:
-        assert inference.estimate_survival(result, "t", "d", "n").rows == expected
 
 
 def test_linear_model_with_one_round_is_resubmitted_with_two(cluster, rika):

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from riverbend.inference.cells import Noised
+from riverbend.inference.curves import estimate_incidence
 from riverbend.inference.estimates import Z_95
 from riverbend.inference.intervals import (
     bound_proportion,
@@ -13,16 +14,14 @@ from riverbend.inference.intervals import (
     bound_selected_divisor,
     bound_weighted_rate,
 )
-from riverbend.inference.survival import _estimate_curve, _LifeTable
+from riverbend.inference.life_tables import Counts
 
 DEVIATION, SHARE = 10_000, 0.3
 
 
 def bound_survival(events, total):
-    counts = np.array([[events.value], [events.variance], [total.value], [total.variance]])
-    if not (curve := _estimate_curve(_LifeTable(*counts))):
-        return math.nan, 0, 1
-    return 1 - curve[0].estimate, 1 - curve[0].high, 1 - curve[0].low
+    events, total = (Counts(*np.reshape(item, (2, 1))) for item in (events, total))
+    return np.ravel(estimate_incidence(events, None, total))
 
 
 ESTIMATORS = {
@@ -81,7 +80,8 @@ def test_a_survival_point_that_few_small_cohorts_show_is_covered():
     random, outcomes = np.random.default_rng(0), []
     while len(outcomes) < 200:
         events = random.binomial(60, 0.95)
-        counts = np.array([[events, 0], [0, 0], [events, 60 - events], [0, 2.5]])
-        if len(curve := _estimate_curve(_LifeTable(*counts))) == 2:
-            outcomes.append(curve[1].low <= 0.05 <= curve[1].high)
+        counts = np.array([[[events, 0], [0, 0]], [[60, 60 - events], [2.5, 2.5]]])
+        curve = estimate_incidence(Counts(*counts[0]), None, Counts(*counts[1]))
+        if not math.isnan(curve.estimates[1]):
+            outcomes.append(curve.lows[1] <= 0.95 <= curve.highs[1])
     assert np.mean(outcomes) >= 0.9

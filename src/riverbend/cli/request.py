@@ -131,7 +131,7 @@ def _submit_and_print(
         with show_progress("Submitting the request"):
             request = submit(client)
         print_sql_warnings(client, request)
-        print_estimator_warnings(client, request)
+        print_estimator_warnings(request)
     print_request_state(request, output_format)
     if output_format == "table":
         print_collaborator_note(request)

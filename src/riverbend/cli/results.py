@@ -42,6 +42,7 @@ def print_result(result: "Result", output_format: OutputFormat) -> None:
             "is_resumed",
         )
         names += ("generation", "other_generations", "noise_intervals", "is_published")
+        names += ("estimates",) if result.estimates else ()
         fields = describe_result(result) | {name: getattr(result, name) for name in names}
         versions = {owner: item._asdict() for owner, item in result.data_versions.items()}
         print_json(fields | {"data_versions": versions})

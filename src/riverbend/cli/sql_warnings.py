@@ -25,11 +25,9 @@ def print_sql_warnings(
     return bool(warnings)
 
 
-def print_estimator_warnings(client: "Client", request: "Request") -> None:
+def print_estimator_warnings(request: "Request") -> None:
     """Print why the estimators would refuse the results of request."""
     from riverbend.client.estimator_checks import list_estimator_warnings
 
-    schemas = [dataset.schema for dataset in client.list_datasets(request.datasets)]
-    document = request.document
-    for warning in list_estimator_warnings(document.draft, document.release, schemas):
+    for warning in list_estimator_warnings(request.document.release):
         print_note(f"Warning: {warning}")

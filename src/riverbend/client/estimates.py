@@ -3,7 +3,7 @@
 import functools
 import os
 import tempfile
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from decimal import Decimal
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
@@ -19,6 +19,7 @@ from riverbend.client.affordability import RunCost, describe_charges, has_expire
 from riverbend.client.bound_proposals import BoundProposal, propose_bounds
 from riverbend.client.cutoffs import Cutoff, count_cutoffs
 from riverbend.client.models import Dataset
+from riverbend.client.result_table import list_estimate_blocks
 from riverbend.client.reviews import add_other_warnings, review_statistic
 from riverbend.model.catalog_columns import map_catalog_columns
 from riverbend.model.design import CohortSize
@@ -76,6 +77,8 @@ class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
     release: ReleaseSpec
     # By the hospitals' latest reports. Under zCDP a charge differs from epsilon_per_run.
     costs: list[RunCost] = []
+    # The columns that an estimator would refuse.
+    estimator_notes: list[str] = []
 
     def list_blocks(self, datasets: Sequence[Dataset] = ()) -> list[Block]:
         """Return the check's report, compared with the budgets of datasets."""
@@ -90,7 +93,7 @@ class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
             "cost_class": self.cost_class,
         }
         budgets = [dataset.budget for dataset in datasets]
-        notes: list[str] = []
+        notes = list(self.estimator_notes)
         if least := min(budgets, key=lambda budget: budget.remaining, default=None):
             fields["least_budget_left"] = f"{least.remaining:f}, at {least.dataset}"
             if least.paced_share:
@@ -146,12 +149,17 @@ class DryRun(msgspec.Struct, kw_only=True, dict=True):
     # The fit of a model, whose rows and notices are also those above.
     coefficients: "Estimates | None" = None
     proposal: BoundProposal | None = None
+    # Those of a declared analysis.
+    estimates: "list[Estimates]" = []
 
     def attach_result(self, result: "LocalResult") -> None:
         """Add what an estimator reads. It is in no field, so it is not printed or encoded."""
+        from riverbend.inference.declared import list_declared_estimates
+
         self.release, self.request = result.release, result.request
-        self.noise_intervals, self.run_schemas = result.noise_intervals, result.run_schemas
+        self.noise_intervals = result.noise_intervals
         self.list_plan_inputs = result.list_plan_inputs
+        self.estimates = list_declared_estimates(self)
 
     @property
     def caveats(self) -> Caveats:
@@ -172,6 +180,7 @@ class DryRun(msgspec.Struct, kw_only=True, dict=True):
         if self.coefficients:
             return self.coefficients.list_blocks()
         return [
+            *list_estimate_blocks(self.estimates),
             tabulate_estimates(self.columns, self.rows, self.intervals),
             self.caveats.get_cutoff_section(),
             Section("Cut off in one dataset, exactly", [c.describe_share() for c in self.cutoffs]),
@@ -186,7 +195,7 @@ def check_draft(
     draft: RequestDraft, schema: Schema, schemas_by_dataset: Mapping[str, Schema] | None = None
 ) -> RequestCheck:
     """Return the cost and expected error of draft, or raise InvalidRequestError."""
-    from riverbend.client.estimator_checks import list_estimator_warnings
+    from riverbend.client.estimator_checks import list_estimator_notes, list_estimator_warnings
     from riverbend.query.compiler import compile_statistic
 
     draft = model_checks.complete_draft(draft, schema)
@@ -195,8 +204,7 @@ def check_draft(
         map_catalog_columns(plan.release)
     release, review = plan.release, review_statistic(plan, schema, draft.statistic)
     review = add_other_warnings(review, draft.statistic, schema, schemas_by_dataset or {})
-    schemas = [schema, *(schemas_by_dataset or {}).values()]
-    warnings = [*review.warnings, *list_estimator_warnings(draft, release, schemas)]
+    warnings = [*review.warnings, *list_estimator_warnings(release)]
     if has_expired(draft):
         warnings.append(f"expires_on is {draft.expires_on}, which has passed, so it can never run.")
     return RequestCheck(
@@ -217,6 +225,7 @@ def check_draft(
         fallback_reason=plan.duckdb_reason,
         cost_class=plan.cost_class,
         release=release,
+        estimator_notes=list_estimator_notes(draft.statistic, release),
     )
 
 
@@ -225,7 +234,6 @@ def dry_run_draft(
     schema: Schema,
     parameters: Mapping[str, object] | None = None,
     row_count: int = DEFAULT_DRY_RUN_ROWS,
-    other_schemas: Iterable[Schema] = (),
 ) -> DryRun:
     """Run draft on row_count synthetic rows. An omitted parameter takes its first value."""
     from riverbend.client.estimator_checks import LocalResult
@@ -268,7 +276,7 @@ def dry_run_draft(
         for _ in draft.datasets
     ]
     totals = add_partials(plan.release, partials, draft.epsilon)
-    table = LocalResult(draft, [schema, *other_schemas], totals, decoded)
+    table = LocalResult(draft, totals, decoded)
     cutoff_counts = combine_cutoff_counts(plan.release, partials, draft.epsilon)
     dry_run = create_dry_run(
         columns=table.columns,

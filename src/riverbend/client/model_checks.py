@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from riverbend.aggregator.description import ErrorEstimate, estimate_errors
+from riverbend.model.analyses import Analysis, Survival
 from riverbend.model.design import (
     FIT_ID,
     FIT_ROUND,
@@ -71,6 +72,23 @@ def describe_model(
     ]
     counts = dict.fromkeys(item.label for item in release.cutoff_components)
     return lines + [f"It also counts, with noise, the patients with {label}." for label in counts]
+
+
+def describe_analysis(analysis: Analysis) -> str:
+    """Return what a declared analysis releases, in plain words."""
+    if isinstance(analysis, Survival):
+        competition = f", with {analysis.competing_event}" if analysis.competing_event else ""
+        entries = " or began" if analysis.entry else ""
+        text = (
+            f"A life table: for each of {format_count(analysis.period_count, 'period')} of "
+            f"{format_count(analysis.period_days, 'day')} after {analysis.start}, the number of "
+            f"patients whose follow-up ended{entries} then: with {analysis.event}{competition} or "
+            "without an event"
+        )
+    else:
+        text = f"A rate: sums of {analysis.events}, {analysis.person_years} and their products"
+    groups = f", by {', '.join(analysis.by)}" if analysis.by else ""
+    return f"{text}{groups}. These are the author's names for columns of the SQL."
 
 
 def list_output_columns(statistic: Statistic, release: ReleaseSpec) -> list[str]:

@@ -111,6 +111,9 @@ class Report:
                 size = f"It has about {self.fit.patient_count:,} patients with complete values."
                 model = [self.fit.table.method.replace(". ", f". {size} ", 1)]
             return [privacy, *model, *self.fit.table.notices]
+        if tables := self.result.estimates:
+            notices = dict.fromkeys(notice for table in tables for notice in table.notices)
+            return [privacy, *(table.method for table in tables), *notices]
         rows = format_count(self.result.request.draft.statistic.max_rows_per_patient, "row")
         bound = f"A patient contributed at most {rows} to each aggregate."
         return [privacy, bound, INTERVAL_NOTE, *self.result.cutoff_notices]
@@ -150,7 +153,12 @@ class Report:
     def to_dict(self) -> dict[str, object]:
         """Return the report as plain values."""
         result = self.result
-        answer = {"id": result.run.id, "rows": result.rows, "intervals": result.intervals}
+        answer: dict[str, object] = {
+            "id": result.run.id,
+            "rows": result.rows,
+            "intervals": result.intervals,
+        }
+        answer |= {"estimates": result.estimates} if result.estimates else {}
         fields = {"title": self.title, "hospitals": self.hospitals, "methods": self.methods}
         return {**(self.fit.to_dict() if self.fit else answer), **fields}
 

@@ -110,6 +110,8 @@ def format_revised_request(draft: RequestDraft) -> str:
             "formula": model.formula,
             "rounds": model.round_count,
         }
+    if analysis := statistic.analysis:
+        fields[analysis.section] = analysis.get_entries()
     present_fields = {name: value for name, value in fields.items() if value}
     return tomli_w.dumps(present_fields, multiline_strings=True)
 

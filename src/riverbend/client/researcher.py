@@ -96,8 +96,6 @@ class ResearcherClient(RunSender):
         return distinct_schemas
 
     def _build_request(self, draft: RequestDraft, schemas: dict[str, Schema]) -> RequestDocument:
-        from riverbend.inference.limited_keys import list_limited_keys
-        from riverbend.inference.redundant_tests import list_redundant_tests
         from riverbend.query.analysis.unmatched_conditions import refuse_unmatched_conditions
         from riverbend.query.analysis.unmatched_texts import (
             collect_listed_texts,
@@ -130,8 +128,6 @@ class ResearcherClient(RunSender):
         refuse_impossible_filters(draft.statistic, schemas.values())
         warnings = (list_unmatched_parameters(plans[name], schemas[name], texts) for name in plans)
         ranges = list_parameter_ranges(plan, draft.statistic.own_parameters)
-        tests = list_redundant_tests(draft.statistic, plan.release, schemas.values())
-        limited_keys = list_limited_keys(draft.statistic, plan.release, schemas.values())
         return RequestDocument(
             author=self.name,
             draft=draft,
@@ -139,8 +135,6 @@ class ResearcherClient(RunSender):
             columns_read=tuple(plan.columns_read),
             has_unmatched_values=any(warnings) or msgspec.UNSET,
             parameter_ranges=ranges or msgspec.UNSET,
-            redundant_tests=tests or msgspec.UNSET,
-            limited_keys=limited_keys or msgspec.UNSET,
         )
 
     async def check_request(self, source: RequestSource) -> "RequestCheck":
@@ -167,8 +161,7 @@ class ResearcherClient(RunSender):
         with locate_sql_errors(source):
             draft, schemas = await self._load_draft(source)
             row_count = DEFAULT_DRY_RUN_ROWS if row_count is None else row_count
-            schema = schemas[draft.datasets[0]]
-            arguments = draft, schema, parameters, row_count, schemas.values()
+            arguments = draft, schemas[draft.datasets[0]], parameters, row_count
             return await asyncio.to_thread(dry_run_draft, *arguments)
 
     async def _find_equivalent_request(

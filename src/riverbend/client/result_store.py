@@ -9,7 +9,6 @@ import tempfile
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal, NamedTuple, TypeVar
 
-from riverbend.model.run_schemas import Publications
 from riverbend.protocol.closures import RunRecord, decode_closure, derive_final_state
 from riverbend.protocol.documents import PartialDocument, RunDocument, get_owner
 from riverbend.protocol.encoding import Signed, decode, encode
@@ -120,14 +119,6 @@ class ResultStore:
         """Store a signed RequestDocument, unless it has a file."""
         if not os.path.exists(self._directory / (file_name := f"{request_id}.request")):
             self._save_file(file_name, request)
-
-    def load_publications(self, run_id: str) -> Publications | None:
-        """Return the schemas that a run's datasets had when its result was read."""
-        return self._load_file(f"{run_id}.schemas", Publications)
-
-    def save_publications(self, run_id: str, publications: Publications) -> None:
-        """Store what load_publications returns."""
-        self._save_file(f"{run_id}.schemas", publications)
 
     def load_binding(self, key_run_id: str) -> KeyBinding | None:
         """Return the binding of the key whose own run would have key_run_id."""

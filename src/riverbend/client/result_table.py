@@ -1,6 +1,8 @@
 """What the results of runs and of catalog queries share: their display and their exports."""
 
 import abc
+import functools
+from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any
 
 from riverbend.aggregator.cutoffs import CutoffCount
@@ -21,6 +23,16 @@ from riverbend.views.survival import list_survival_columns
 if TYPE_CHECKING:
     import pandas
     from matplotlib.figure import Figure
+
+    from riverbend.inference.estimates import Estimates
+
+
+def list_estimate_blocks(tables: "Sequence[Estimates]") -> list[Block]:
+    """Return the blocks that precede the rows of a declared analysis."""
+    blocks: list[Block] = []
+    for table in tables:
+        blocks += [f"{table.title}:", *table.list_blocks()]
+    return [*blocks, "The released values:"] if blocks else []
 
 
 class ResultTable(abc.ABC):
@@ -65,6 +77,15 @@ class ResultTable(abc.ABC):
             is_detected,
         )
 
+    @functools.cached_property
+    def estimates(self) -> "list[Estimates]":
+        """The curves of a request with [survival], or the rates of one with [rate]."""
+        if not self.request.draft.statistic.analysis:
+            return []
+        from riverbend.inference.declared import list_declared_estimates
+
+        return list_declared_estimates(self)  # type: ignore[arg-type]
+
     def to_pandas(self) -> "pandas.DataFrame":
         """Return the rows as a data frame. This needs the notebook extra.
 
@@ -98,6 +119,8 @@ class ResultTable(abc.ABC):
         """Draw the given noised columns, or all, with intervals. This needs the notebook extra."""
         from riverbend.views.plotting import plot_result
 
+        if self.estimates and not columns:
+            return self.estimates[0].plot()
         title, curve_names = self.request.draft.title, list_survival_columns(self._release)
         intervals = self.intervals, self.noise_intervals
         return plot_result(title, self.rows, *intervals, self.caveats, columns, curve_names)
@@ -105,4 +128,5 @@ class ResultTable(abc.ABC):
     def list_blocks(self) -> list[Block]:
         """Return the report that a terminal or a notebook shows."""
         table = tabulate_estimates(self.columns, self.rows, self.intervals)
-        return [*([table, INTERVAL_NOTE] if self.contributors else ()), *self.list_remarks()]
+        blocks = [*list_estimate_blocks(self.estimates), table, INTERVAL_NOTE]
+        return [*(blocks if self.contributors else ()), *self.list_remarks()]

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from riverbend.aggregator.description import describe_release
-from riverbend.client.model_checks import describe_model
+from riverbend.client.model_checks import describe_analysis, describe_model
 from riverbend.client.models import Dataset, Request
 from riverbend.model.release import CellTable, ReleaseSpec
 from riverbend.model.schema import Column, Schema
@@ -175,6 +175,8 @@ def review_statistic(plan: Plan, schema: Schema, statistic: Statistic) -> Review
         rows = replace(rows, input=prune_columns(rows.input, set()))
         cohort, _ = describe_aggregation(rows, schema)
         return review._replace(summary=describe_model(statistic, plan.release, cohort))
+    if statistic.analysis:
+        return review._replace(summary=[describe_analysis(statistic.analysis), *review.summary])
     return review
 
 

@@ -29,7 +29,7 @@ from riverbend.client.result_store import ResultStore, build_status, index_parti
 from riverbend.client.revoked_signers import check_partial_signers
 from riverbend.client.submissions import RunSubmitter
 from riverbend.model.relations import Join, walk_relation
-from riverbend.model.run_schemas import Publications, select_schemas
+from riverbend.model.run_schemas import Publications
 from riverbend.protocol import hub_calls
 from riverbend.protocol.calls import Call
 from riverbend.protocol.closures import DELIVERED, RunRecord, decode_closure
@@ -365,26 +365,6 @@ class RunReader(BaseClient):
         await check_partial_signers(self.credentials, status, addresses, fetch_status)
 
     async def _build_result(self, run_id: str, status: RunStatus) -> Result:
-        result = await self._combine_result(run_id, status)
-        if result.request.lacks_time_proofs:
-            ids = list_contributor_publications(status)
-            result.run_schemas = select_schemas(await self._load_publications(result.run), ids)
-        return result
-
-    async def _load_publications(self, run: models.Run) -> Publications:
-        """Return those that are stored or that the hub lists at once. A result needs none."""
-        if publications := self._store.load_publications(run.id):
-            return publications
-        call = hub_calls.ListDatasets(list(run.datasets), allows_omissions=True)
-        try:
-            publications = index_publications(await self._hub.call(call, _RETURN_TIMEOUT_SECONDS))
-        except RiverbendError:
-            return {}
-        if len(publications) == len(run.datasets):
-            self._store.save_publications(run.id, publications)
-        return publications
-
-    async def _combine_result(self, run_id: str, status: RunStatus) -> Result:
         run, verifier = read_run(run_id, status), self.credentials.verifier
         signed_part = extract_signed_part(status.run)
         is_own_run = signed_part == self._own_runs.get(run_id)

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 from collections.abc import Mapping
-from typing import Any
+from typing import TYPE_CHECKING, Any
 from urllib.parse import quote
 
 from aiohttp import web
@@ -35,10 +35,23 @@ from riverbend.views.results import describe_hidden_differences, tabulate_estima
 from riverbend.views.survival import list_survival_columns
 from riverbend.views.svg import render_chart
 
+if TYPE_CHECKING:
+    from riverbend.inference.estimates import Estimates
+
 routes = web.RouteTableDef()
 
 _PARAMETER_PREFIX = "parameter:"
 _SEARCH_PAGE_SIZE = 1000
+
+
+def _build_estimates_view(table: "Estimates") -> object:
+    """Return the table of a declared analysis, and its chart if it has several estimates."""
+    rows = [{name: row[name] for name in (*table.keys, "estimate")} for row in table.rows]
+    intervals = [{"estimate": (row["low"], row["high"])} for row in table.rows]
+    if sum(row["estimate"] is not None for row in rows) < 2:
+        return {"table": table, "chart": None}
+    chart = build_chart("estimate", rows, intervals, table.style == "curve")
+    return {"table": table, "chart": chart, "svg": render_chart(chart)}
 
 
 def _build_result_view(page: Page, result: Result) -> object:
@@ -47,7 +60,9 @@ def _build_result_view(page: Page, result: Result) -> object:
     view: dict[str, Any] = {"result": result, "chart": None}
     view["table"] = tabulate_estimates(result.columns, rows, intervals)
     curve_names = list_survival_columns(result.request.release)
-    if chart_columns := list_chart_columns(rows, intervals, curve_names):
+    if result.estimates:
+        view["estimates"] = list(map(_build_estimates_view, result.estimates))
+    elif chart_columns := list_chart_columns(rows, intervals, curve_names):
         column = page.request.query.get("chart", "")
         column = column if column in chart_columns else chart_columns[0]
         chart = build_chart(column, rows, intervals, column in curve_names, result.noise_intervals)

@@ -12,7 +12,11 @@ from riverbend.inference.measures import (
     estimate_risk_ratio,
     estimate_standardized_rate,
 )
-from riverbend.inference.survival import compute_log_rank, estimate_survival
+from riverbend.inference.survival import (
+    compute_log_rank,
+    estimate_cumulative_incidence,
+    estimate_survival,
+)
 from riverbend.inference.tables import build_attrition, build_table_one
 
 __all__ = [
@@ -20,6 +24,7 @@ __all__ = [
     "build_attrition",
     "build_table_one",
     "compute_log_rank",
+    "estimate_cumulative_incidence",
     "estimate_mean",
     "estimate_mean_difference",
     "estimate_odds_ratio",

@@ -13,6 +13,7 @@ from riverbend.inference.lineage import (
     has_noised_condition,
     trace_measures,
 )
+from riverbend.model.analyses import Analysis
 from riverbend.model.relations import Group, walk_relation
 from riverbend.model.release import ReleaseSpec
 from riverbend.model.statistic import ParameterValue
@@ -114,6 +115,12 @@ def check_subset(cells: Sequence[Cell], events: str, total: str) -> None:
 def list_names(columns: Columns) -> list[str]:
     """Return an argument that names any number of columns as a list."""
     return [columns] if isinstance(columns, str) else list(columns or ())
+
+
+def get_analysis(result: NoisedTable) -> Analysis | None:
+    """Return what the request of result declares, if anything."""
+    request = getattr(result, "request", None)
+    return (request.draft.statistic.analysis or None) if request else None
 
 
 def list_notices(result: NoisedTable) -> list[str]:

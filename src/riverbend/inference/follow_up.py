@@ -1,4 +1,7 @@
-"""Refuses a life table that can lack some times. Their patients were at risk before them."""
+"""Refuses a life table of the author's own SQL whose cells lack some times.
+
+Their patients were at risk before them. Nothing here can tell whether the SQL drops patients.
+"""
 
 import itertools
 import math
@@ -16,11 +19,6 @@ from riverbend.inference.cells import (
     sum_column,
 )
 from riverbend.inference.lineage import Origin, get_source, list_measures, trace_scanned_names
-from riverbend.inference.time_filters import TimeTrace, format_test
-from riverbend.inference.time_proofs import TimeProofs, read_time_proofs
-from riverbend.model.run_schemas import RunSchemas
-from riverbend.protocol.documents import RequestDocument
-from riverbend.query.syntax.parsing import parse_sql
 from riverbend.system.errors import InvalidRequestError
 
 _NULL_ADVICE = (
@@ -33,9 +31,10 @@ def check_follow_up(
     result: NoisedTable,
     groups: Sequence[Sequence[Cell]],
     columns: tuple[str, str, str],
-    group_keys: Sequence[str] = (),
+    group_keys: Sequence[str],
+    is_follow_up_complete: bool,
 ) -> None:
-    """Raise InvalidRequestError unless each curve has every patient, whatever her time.
+    """Raise InvalidRequestError unless each curve has a cell for every time.
 
     `columns` are time, events and total. A curve has a group's cells with equal group_keys.
     """
@@ -47,12 +46,7 @@ def check_follow_up(
         raise InvalidRequestError(
             f"{time} must be a group key of the SELECT that counts {events} and {total}"
         )
-    _check_keys(result, time, names)
-    if request := getattr(result, "request", None):
-        total_names = {item.measure.name for item in list_measures(release, total)}
-        proofs = read_time_proofs(request, getattr(result, "run_schemas", RunSchemas()))
-        for name in sorted(names):
-            _check_patient_rows(request, proofs, name, total_names)
+    _check_keys(result, time, names, is_follow_up_complete)
     for cells in (part for group in groups for part in split_cells(group, group_keys).values()):
         for name in (events, total):
             if not _has_all_times([c.origins[name] for c in cells if name in c.origins], names):
@@ -68,7 +62,9 @@ def _build_selection_error(time: str) -> InvalidRequestError:
     )
 
 
-def _check_keys(result: NoisedTable, time: str, names: set[str]) -> None:
+def _check_keys(
+    result: NoisedTable, time: str, names: set[str], is_follow_up_complete: bool
+) -> None:
     """Refuse keys `names` whose cells do not have every patient."""
     release, request = result.release, getattr(result, "request", None)
     # A catalog's query has its own release, whose keys have only the values that it selects.
@@ -76,7 +72,8 @@ def _check_keys(result: NoisedTable, time: str, names: set[str]) -> None:
     truncated_keys = approved.truncated_keys
     if truncated_keys is UNSET:
         truncated_keys = tuple(request.draft.statistic.keys) if request else ()
-    if declared := [name for name in truncated_keys if name.lower() in map(str.lower, names)]:
+    declared = [name for name in truncated_keys if name.lower() in map(str.lower, names)]
+    if declared and not is_follow_up_complete:
         raise InvalidRequestError(
             f"keys.{declared[0]} can drop patients who were at risk, and bias survival. Declare "
             "every time from 0 on, put longer follow-up into the last one with least() in sql, and "
@@ -88,34 +85,6 @@ def _check_keys(result: NoisedTable, time: str, names: set[str]) -> None:
     )
     if any(selected.get(name) != released.get(name) for name in names):
         raise _build_selection_error(time)
-
-
-def _check_patient_rows(
-    request: RequestDocument, proofs: TimeProofs, name: str, total_names: set[str]
-) -> None:
-    """Refuse SQL in which patients reach no cell because of their value of the key `name`."""
-    trace = TimeTrace(parse_sql(request.draft.statistic.sql), name, proofs.redundant_tests)
-    item = next(trace.list_time_filters(total_names), None)
-    if (sql := format_test(*item) if item else (proofs.limited_keys or {}).get(name)) is not None:
-        test = f"`{sql}`" if sql else "a join, subquery or condition on other rows"
-        raise InvalidRequestError(
-            f"{test} in sql drops, or may drop, patients with a later time, which biases survival. "
-            "Select the cohort by what is known at the start. End follow-up with least(last, "
-            "start + 365) or least(last, DATE '2020-12-31'), and count no event after that"
-        )
-    keys = (key for table in request.release.tables for key in table.keys if key.name == name)
-    is_declared = name.lower() in map(str.lower, request.draft.statistic.keys)
-    if is_declared and any(None not in key.values for key in keys) and trace.null_terms:
-        raise InvalidRequestError(
-            f"sql can give a NULL time, which keys.{name} drops although its patients were at "
-            f"risk. {_NULL_ADVICE}"
-        )
-    if proofs.limited_keys is None:
-        raise InvalidRequestError(
-            "a release before 0.5 submitted the request, and its sql compiles with no known "
-            "schema, so a limit on the time cannot be ruled out. Read the result again while the "
-            "hub lists its datasets, which costs nothing. If that fails too, submit a new request"
-        )
 
 
 def _has_all_times(origins: Sequence[Origin], names: set[str]) -> bool:

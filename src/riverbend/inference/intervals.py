@@ -101,12 +101,14 @@ def bound_odds(events: Noised, total: Noised, z: float) -> Interval:
     return Interval(*(_divide(share, 1 - share) for share in bound_proportion(events, total, z)))
 
 
-def bound_rate(events: Noised, person_time: Noised, z: float) -> Interval:
-    """Return a Poisson rate."""
-    return _invert_score_test(events, person_time, z, math.inf)
+def bound_rate(events: Noised, person_time: Noised, z: float, dispersion: float = 1) -> Interval:
+    """Return a rate whose events have `dispersion` times the variance of a Poisson count."""
+    return _invert_score_test(events, person_time, z, math.inf, dispersion)
 
 
-def bound_weighted_rate(strata: Sequence[tuple[float, Noised, Noised]], z: float) -> Interval:
+def bound_weighted_rate(
+    strata: Sequence[tuple[float, Noised, Noised]], z: float, dispersion: float = 1
+) -> Interval:
     """Return the sum over strata of a weight times the rate of its events in its person-time."""
     rate = noise = upper_noise = sampling = total = 0.0
     for weight, events, time in strata:
@@ -119,8 +121,9 @@ def bound_weighted_rate(strata: Sequence[tuple[float, Noised, Noised]], z: float
         increase = count * margin / (time.value - margin) if margin < time.value else math.inf
         upper_noise += factor**2 * (events.variance + (increase / z) ** 2)
         sampling, total = sampling + factor**2 * count, total + factor * count
+    unit = dispersion * sampling / total
     lower, upper = (
-        _solve_score_test(Noised(rate, variance), Noised(1, 0), z, math.inf, sampling / total)
+        _solve_score_test(Noised(rate, variance), Noised(1, 0), z, math.inf, unit)
         for variance in (noise, upper_noise)
     )
     return lower._replace(high=upper.high)

@@ -16,14 +16,17 @@ from riverbend.inference.cells import (
     NoisedTable,
     check_columns,
     check_subset,
+    get_analysis,
     list_notices,
     read_groups,
     split_cells,
     sum_column,
 )
+from riverbend.inference.dispersion import estimate_dispersion, list_product_columns
 from riverbend.inference.estimates import INTERVAL_NOTE, Z_95, Estimates
 from riverbend.inference.intervals import Interval
 from riverbend.inference.means import check_deviation, read_mean
+from riverbend.model.analyses import EVENTS, PERSON_YEARS, Rate
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import quote_value
 from riverbend.views.formatting import format_value
@@ -65,9 +68,30 @@ def _define_proportion(events: str, total: str, is_odds: bool = False) -> Quanti
     return Quantity(name, "Wilson score", (events, total), bind)
 
 
+def _name_rate_columns(
+    result: NoisedTable, events: str | None, person_time: str | None
+) -> tuple[str, str]:
+    if isinstance(get_analysis(result), Rate):
+        if events not in (None, EVENTS) or person_time not in (None, PERSON_YEARS):
+            raise InvalidRequestError("the request has [rate], so omit events and person_time")
+        return EVENTS, PERSON_YEARS
+    if not (events and person_time):
+        raise InvalidRequestError(
+            "the request declares no rate, so name events and person_time, or add a [rate] section"
+        )
+    return events, person_time
+
+
 def _define_rate(result: NoisedTable, events: str, person_time: str) -> Quantity:
+    def bind(cells: list[Cell]) -> Callable[[float], Interval]:
+        totals = sum_column(cells, events), sum_column(cells, person_time)
+        dispersion = estimate_dispersion(result, cells)
+        return functools.partial(intervals.bound_rate, *totals, dispersion=dispersion)
+
+    if isinstance(rate := get_analysis(result), Rate):
+        columns = [events, person_time, *list_product_columns(result)]
+        return Quantity(f"rate of {rate.events}", "robust score", (), bind, (), columns)
     check_columns(result, "total", person_time)
-    bind = _bind_totals(intervals.bound_rate, events, person_time)
     # A patient's person-time may be split among strata or exposures.
     return Quantity(f"rate of {events}", "Poisson score", [events], bind, (), [person_time], True)
 
@@ -143,17 +167,18 @@ def estimate_proportion(
 
 def estimate_rate(
     result: NoisedTable,
-    events: str,
-    person_time: str,
+    events: str | None = None,
+    person_time: str | None = None,
     *,
     per: float = 1,
     by: Columns = None,
     by_hospital: bool = False,
 ) -> Estimates:
-    """Return the patients with an event for `per` units of person_time."""
-    return _estimate_quantity(
-        result, _define_rate(result, events, person_time), by, by_hospital, per
-    )
+    """Return the events for `per` units of person_time. With [rate], it needs only the result."""
+    quantity = _define_rate(result, *_name_rate_columns(result, events, person_time))
+    if by is None and (rate := get_analysis(result)):
+        by = rate.by
+    return _estimate_quantity(result, quantity, by, by_hospital, per)
 
 
 def estimate_standardized_rate(
@@ -191,8 +216,10 @@ def estimate_standardized_rate(
             for key, size in sizes.items()
             if size
         ]
-        return functools.partial(intervals.bound_weighted_rate, strata)
+        dispersion = estimate_dispersion(result, cells)
+        return functools.partial(intervals.bound_weighted_rate, strata, dispersion=dispersion)
 
+    _name_rate_columns(result, events, person_time)
     rate = _define_rate(result, events, person_time)
     quantity = rate._replace(
         name=f"{stratum}-standardized {rate.name}", bind=bind, inner_keys=[stratum]
@@ -272,7 +299,7 @@ def estimate_rate_ratio(
     by_hospital: bool = False,
 ) -> Estimates:
     """Return each group's rate over that of `reference`, by default the first."""
-    quantity = _define_rate(result, events, person_time)
+    quantity = _define_rate(result, *_name_rate_columns(result, events, person_time))
     return _compare_groups(result, quantity, group, reference, by, by_hospital, is_ratio=True)
 
 

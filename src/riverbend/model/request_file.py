@@ -8,11 +8,12 @@ import unicodedata
 from collections.abc import Iterable, Mapping, Sequence
 from decimal import Decimal
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 from msgspec import UNSET, UnsetType
 
+from riverbend.model.analyses import ANALYSIS_TYPES, MAX_GROUP_KEY_COUNT, Analysis
 from riverbend.model.design import split_epsilon, validate_model
 from riverbend.model.epsilon import parse_epsilon, validate_epsilon
 from riverbend.model.formula import DEFAULT_ROUND_COUNT, FAMILIES, Model
@@ -89,6 +90,7 @@ _OPTIONAL_KEYS = (
     "noise",
     "max_row_norm",
     "model",
+    *ANALYSIS_TYPES,
     *TERM_KEYS,
     *_SECTIONS,
 )
@@ -170,6 +172,8 @@ def validate_draft(draft: RequestDraft) -> None:
     check_count(draft.max_runs, "max_runs", MAX_RUNS)
     check_count(draft.revision, "revision", MAX_REVISION, 0)
     validate_statistic(draft.statistic)
+    if draft.catalog and draft.statistic.analysis:
+        raise InvalidRequestError(f"a catalog cannot have [{draft.statistic.analysis.section}]")
     if draft.statistic.model:
         validate_model(draft.statistic.model)
         validate_epsilon(split_epsilon(draft.statistic, draft.epsilon)[0], "each round's epsilon")
@@ -218,7 +222,7 @@ def parse_request_text(text: str) -> Mapping[str, object]:
 
 def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
     table = _parse_table(source, "the request")
-    for section in (*_SECTIONS, "model"):
+    for section in (*_SECTIONS, "model", *ANALYSIS_TYPES):
         for key, value in _parse_table(table.get(section, {}), section).items():
             # Only [weights] takes a scalar, where a column with such a name needs another alias.
             is_optional = key in _OPTIONAL_KEYS and isinstance(
@@ -228,7 +232,7 @@ def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
                 raise InvalidRequestError(
                     f"{key} is inside [{section}]; move it above the first [section] header"
                 )
-    if "model" in table:
+    if table.keys() & {"model", *ANALYSIS_TYPES}:
         # The compiler lowers this to 1, and refuses SQL that can give a patient a second row.
         table.setdefault("max_rows_per_patient", MAX_ROWS_PER_PATIENT)
     _check_keys(table, "the request", _REQUIRED_KEYS, _OPTIONAL_KEYS)
@@ -246,6 +250,7 @@ def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
         weights={name: _parse_weight(value, name) for name, value in weights} or UNSET,
         max_row_norm=_parse_row_norm(table.get("max_row_norm")),
         model=_parse_model(table["model"]) if "model" in table else UNSET,
+        analysis=_parse_analysis(table),
     )
     collaborators = _parse_collaborators(table.get("collaborators", ()))
     draft = RequestDraft(
@@ -275,6 +280,32 @@ def _parse_model(value: object) -> Model:
     rounds = table.get("rounds", 1 if family == "linear" else DEFAULT_ROUND_COUNT)
     formula = " ".join(_parse_string(table["formula"], "model.formula").split())
     return Model(family=family, formula=formula, round_count=parse_integer(rounds, "model.rounds"))
+
+
+def _parse_analysis(request: Mapping[str, object]) -> Analysis | UnsetType:
+    if not (sections := [name for name in ANALYSIS_TYPES if name in request]):
+        return UNSET
+    if len(sections) > 1:
+        raise InvalidRequestError(f"a request can have only one of [{'] and ['.join(sections)}]")
+    [section] = sections
+    table = _parse_table(request[section], section)
+    fields = msgspec.structs.fields(ANALYSIS_TYPES[section])
+    optional_keys = [item.name for item in fields if not item.required]
+    _check_keys(table, section, [item.name for item in fields if item.required], optional_keys)
+    values: dict[str, Any] = {}
+    for item in (item for item in fields if item.name in table):
+        value, label = table[item.name], f"{section}.{item.name}"
+        if item.name == "by":
+            items = [value] if isinstance(value, str) else value
+            names = _parse_array(items, label, MAX_GROUP_KEY_COUNT)
+            values["by"] = tuple(_parse_string(name, f"each item of {label}") for name in names)
+        elif item.type is int:
+            values[item.name] = parse_integer(value, label)
+        elif isinstance(value, datetime.date):
+            values[item.name] = format_user_value("date", value, label)
+        else:
+            values[item.name] = _parse_string(value, label)
+    return ANALYSIS_TYPES[section](**values)
 
 
 def _parse_noise(value: object) -> Literal["gaussian"] | UnsetType:

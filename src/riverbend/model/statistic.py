@@ -14,6 +14,7 @@ from typing import Final, Literal, TypeVar
 
 import msgspec
 
+from riverbend.model.analyses import Analysis, validate_analysis
 from riverbend.model.formula import FIT_ADVICE, FIT_PREFIX, Model
 from riverbend.model.scalars import (
     MAX_DECIMAL_PLACES,
@@ -121,6 +122,8 @@ class Statistic(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     max_row_norm: Decimal | msgspec.UnsetType = msgspec.UNSET
     # With a model, sql gives one row per patient, and bounds and keys describe its columns.
     model: Model | msgspec.UnsetType = msgspec.UNSET
+    # With an analysis, sql gives the patients' rows, and the compiler generates their aggregation.
+    analysis: Analysis | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def own_parameters(self) -> dict[str, ParameterDomain]:
@@ -173,6 +176,12 @@ def validate_statistic(statistic: Statistic) -> None:
     if not statistic.model and own_count < len(statistic.parameters):
         raise InvalidRequestError(f"a parameter's name cannot start with {FIT_PREFIX}")
     weights = statistic.weights or {}
+    if statistic.analysis:
+        validate_analysis(statistic.analysis)
+        if statistic.model or weights or statistic.max_row_norm:
+            raise InvalidRequestError(
+                f"[{statistic.analysis.section}] cannot have [model], [weights] or max_row_norm"
+            )
     sections = ("bounds", statistic.bounds), ("keys", statistic.keys), ("weights", weights)
     for section, names in sections:
         check_count(len(names), f"the number of {section}", MAX_DECLARATIONS, 0)

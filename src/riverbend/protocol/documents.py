@@ -58,9 +58,8 @@ class RequestDocument(Document, frozen=True, kw_only=True):
     has_unmatched_values: bool | msgspec.UnsetType = msgspec.UNSET
     # The ranges of the SQL that the author's client found a run's parameters can leave empty.
     parameter_ranges: tuple[ParameterRange, ...] | msgspec.UnsetType = msgspec.UNSET
-    # The SQL of each filter or CASE of a key that it found to drop no later time in any schema.
+    # Only requests of release 0.5 have these two, and nothing reads them.
     redundant_tests: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
-    # The keys for which it found that the SQL can drop later times, each with the test or "".
     limited_keys: tuple[tuple[str, str], ...] | msgspec.UnsetType = msgspec.UNSET
 
     @property
@@ -74,15 +73,6 @@ class RequestDocument(Document, frozen=True, kw_only=True):
         statistic = self.draft.statistic
         is_unchecked = statistic.version != STATISTIC_VERSION or has_unlisted_texts(statistic)
         return is_unchecked or self.has_unmatched_values is True
-
-    @property
-    def lacks_time_proofs(self) -> bool:
-        """Whether it can be a life table, and is from before redundant_tests and limited_keys."""
-        statistic = self.draft.statistic
-        if statistic.version == STATISTIC_VERSION or statistic.model:
-            return False
-        keys = (key for table in self.release.aggregate_tables for key in table.keys)
-        return any(key.type.kind not in ("text", "boolean") for key in keys)
 
 
 def has_unlisted_texts(statistic: Statistic) -> bool:

@@ -35,7 +35,7 @@ from riverbend.model.release import (
 )
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import Statistic, validate_statistic
-from riverbend.query import limits, regression
+from riverbend.query import analyses, limits, regression
 from riverbend.query.analysis.costs import CostAnalysis
 from riverbend.query.analysis.identifier_uses import refuse_mixed_comparisons
 from riverbend.query.analysis.kernel_memory import KernelMemory, bound_duckdb_bytes
@@ -70,6 +70,7 @@ from riverbend.query.optimizer.match_aggregates import substitute_part
 from riverbend.query.optimizer.pair_rewrites import PairRewriter
 from riverbend.query.optimizer.shared_expressions import project_shared_expressions
 from riverbend.query.optimizer.wide_numbers import WideNumberRewriter
+from riverbend.query.patient_rows import PatientRows, extract_rows_statistic
 from riverbend.query.plan import Aggregation, Plan
 from riverbend.query.presence_counts import add_presence_counts, check_full_join_keys
 from riverbend.query.ratio_samples import share_ratio_samples
@@ -91,7 +92,8 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
     validate_statistic(statistic)
     limits.raise_recursion_limit()
     check_model_rows(statistic, schema)
-    root, compilation, query = bind_statistic(*regression.lower_statistic(statistic), schema)
+    lowered, root = lower_statistic(statistic, schema)
+    root, compilation, query = bind_statistic(lowered, root, schema)
     check_duckdb_grammar(statistic.sql)
     if query.level != "cells":
         raise RefusalError(
@@ -148,22 +150,22 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
     if row_count < limits.MAX_PATIENT_ROW_COUNT:
         patient_bytes = min(patient_bytes, measure_memory(row_count).patient_bytes)
     patient_bytes += memory.table_bytes
-    release = build_release(output, aggregations, compilation, statistic)
+    release = build_release(output, aggregations, compilation, lowered)
     row_limit = max(table.get_patient_row_limit() for table in schema.list_tables())
     max_relation_rows = max(
         limits.MAX_PATIENT_RELATION_ROWS if item.limits_stored_rows else item.max_row_product
         for item in aggregations
     )
-    analyses = cardinalities, compilation.inference, texts, schema
+    inputs = cardinalities, compilation.inference, texts, schema
     ranked_indexes = [
-        index for index, item in enumerate(aggregations) if has_ranked_join(*analyses, item)
+        index for index, item in enumerate(aggregations) if has_ranked_join(*inputs, item)
     ]
     plan = Plan(
         tuple(aggregations),
         renumber_columns(release),
         columns_read,
         cost_class,
-        estimate_covered_seconds(*analyses, cost_class, duckdb_reason is not None, aggregations),
+        estimate_covered_seconds(*inputs, cost_class, duckdb_reason is not None, aggregations),
         duckdb_reason,
         max(limits.MAX_PATIENT_BYTES // 2 // memory.row_bytes, 1),
         bound_duckdb_bytes(aggregations, row_count) if duckdb_reason else patient_bytes,
@@ -175,28 +177,39 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
 
 
 def complete_statistic(statistic: Statistic, schema: Schema) -> Statistic:
-    """Return a request file's statistic as it is submitted. Only a model changes.
+    """Return a request file's statistic as it is submitted.
 
-    A model gets the bounds and levels that follow from the schema, and its rounds' parameters.
+    A model gets the bounds and levels that follow from the schema, and its rounds' parameters. It
+    and a declared analysis also get their row limit.
     """
-    if not statistic.model:
-        return statistic
-    limits.raise_recursion_limit()
-    return regression.declare_columns(statistic, *_bind_model_rows(statistic, schema))
+    if statistic.model:
+        return regression.declare_columns(statistic, bind_patient_rows(statistic, schema))
+    if statistic.analysis:
+        return analyses.declare_row_limit(statistic, bind_patient_rows(statistic, schema))
+    return statistic
 
 
 def check_model_rows(statistic: Statistic, schema: Schema) -> None:
     """Refuse a model whose SQL may repeat a patient or a column of its formula."""
     if statistic.model:
-        limits.raise_recursion_limit()
-        regression.check_rows(statistic, *_bind_model_rows(statistic, schema))
+        regression.describe_columns(statistic, bind_patient_rows(statistic, schema))
 
 
-def _bind_model_rows(
-    statistic: Statistic, schema: Schema
-) -> tuple[exp.Expr, Compilation, BoundQuery]:
-    rows = regression.remove_model(statistic)
-    return bind_statistic(rows, parse_sql(rows.sql), schema)
+def lower_statistic(statistic: Statistic, schema: Schema) -> tuple[Statistic, exp.Expr]:
+    """Return the declarations and the syntax tree that a run executes."""
+    if statistic.model:
+        return regression.lower_model(statistic)
+    if statistic.analysis:
+        return analyses.lower_analysis(statistic, bind_patient_rows(statistic, schema))
+    return statistic, parse_sql(statistic.sql)
+
+
+def bind_patient_rows(statistic: Statistic, schema: Schema) -> PatientRows:
+    """Return the rows of the SQL of a model or of a declared analysis."""
+    limits.raise_recursion_limit()
+    return PatientRows(
+        *bind_statistic(extract_rows_statistic(statistic), parse_sql(statistic.sql), schema)
+    )
 
 
 def bind_statistic(

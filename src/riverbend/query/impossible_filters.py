@@ -27,13 +27,13 @@ from riverbend.model.relations import (
 )
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import Statistic
-from riverbend.query import limits, regression
+from riverbend.query import limits
 from riverbend.query.analysis.automata import StepCounter
 from riverbend.query.analysis.exclusive_texts import list_exclusive_texts
 from riverbend.query.analysis.unmatched_texts import MAX_STEP_COUNT
 from riverbend.query.binder.scopes import Compilation
 from riverbend.query.builders import NUMERIC_KINDS, split_connective
-from riverbend.query.compiler import bind_statistic
+from riverbend.query.compiler import bind_statistic, lower_statistic
 from riverbend.query.plan import Aggregation
 from riverbend.query.refusals import RefusalError
 from riverbend.query.syntax.parsing import parse_sql, unwrap_parentheses
@@ -49,7 +49,7 @@ def refuse_impossible_filters(statistic: Statistic, schemas: Iterable[Schema]) -
     _refuse_null_comparisons(parse_sql(statistic.sql))
     errors = []
     for schema in schemas:
-        _, compilation, _ = bind_statistic(*regression.lower_statistic(statistic), schema)
+        _, compilation, _ = bind_statistic(*lower_statistic(statistic, schema), schema)
         if (error := next(_list_impossible_filters(compilation), None)) is None:
             return
         errors.append(error)

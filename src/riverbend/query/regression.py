@@ -6,7 +6,6 @@ integer that is clamped to TERM_UNITS. An overflow or a division by zero is NULL
 
 import math
 from decimal import Decimal
-from typing import NamedTuple
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -31,16 +30,13 @@ from riverbend.model.design import (
     build_design,
     compute_weights,
 )
-from riverbend.model.expressions import ValueType, decode_value
+from riverbend.model.expressions import decode_value
 from riverbend.model.formula import FIT_PREFIX, parse_formula
-from riverbend.model.scalars import MAX_INTEGER_DIGITS, Scalar, ScalarType, format_scalar
+from riverbend.model.scalars import Scalar, ScalarType, format_scalar
 from riverbend.model.statistic import Bounds, KeyDomain, Statistic
-from riverbend.query.analysis.domains import Domain
 from riverbend.query.binder.declarations import count_key_places
-from riverbend.query.binder.scopes import BoundQuery, Compilation
+from riverbend.query.patient_rows import ColumnFacts, PatientRows, attach_cohort
 from riverbend.query.plan import Aggregation
-from riverbend.query.refusals import RefusalError
-from riverbend.query.syntax.parsing import parse_sql
 from riverbend.system.errors import InvalidRequestError
 
 _NUMERIC_KINDS = ("boolean", "integer", "decimal", "double")
@@ -52,49 +48,22 @@ _LEVEL_TYPES: dict[str, ScalarType] = {
 }
 
 
-class _ColumnFacts(NamedTuple):
-    """What the compiler infers about a column of a model's SQL."""
-
-    type: ValueType
-    domain: Domain
-
-
-def remove_model(statistic: Statistic) -> Statistic:
-    """Return the statistic of the patients' rows alone, with only the author's parameters."""
-    return replace(statistic, parameters=statistic.own_parameters, bounds={}, keys={}, model=UNSET)
-
-
-def declare_columns(
-    statistic: Statistic, root: exp.Expr, compilation: Compilation, query: BoundQuery
-) -> Statistic:
-    """Return a model with its inferred bounds and levels, and the parameters of its rounds.
-
-    The other arguments are the result of binding the SQL of remove_model(statistic).
-    """
-    check_rows(statistic, root, compilation, query)
-    columns = {
-        item.name.lower(): _ColumnFacts(
-            item.expression.type,
-            compilation.inference.infer_domain(item.expression, query.relation),
-        )
-        for item in query.fields
-    }
+def declare_columns(statistic: Statistic, rows: PatientRows) -> Statistic:
+    """Return a model with its inferred bounds and levels, and the parameters of its rounds."""
+    columns = describe_columns(statistic, rows)
     assert statistic.model
     formula = parse_formula(statistic.model)
     bounds, keys, binary_columns = dict(statistic.bounds), dict(statistic.keys), []
     durations = formula.time, formula.exposure
     for name in formula.list_columns():
-        if (facts := columns.get(name.lower())) is None:
-            raise InvalidRequestError(
-                f"model.formula has {name}, but the columns of sql are {', '.join(columns)}"
-            )
+        facts = columns[name]
         kind = facts.type.kind
         is_factor = name in formula.factors or name in keys or kind == "text"
         if name in formula.terms and is_factor and kind in (*_NUMERIC_KINDS, "text"):
             keys[name] = _declare_levels(name, facts, keys.get(name))
         elif kind not in _NUMERIC_KINDS:
             raise InvalidRequestError(f"{name} has the type {kind}; convert it to a number in sql")
-        elif limits := bounds.get(name) or _infer_bounds(facts, name in durations):
+        elif limits := bounds.get(name) or facts.infer_bounds(name in durations):
             if name == formula.time and limits.low % 1:
                 # Efron's method needs the periods of whole times to start at a whole time.
                 limits = Bounds(Decimal(math.floor(limits.low)), limits.high)
@@ -102,7 +71,7 @@ def declare_columns(
             is_integral = kind in ("boolean", "integer") and limits.low % 1 == 0
             if is_integral and limits.high - limits.low == 1 and name in formula.terms:
                 binary_columns.append(name)
-    time = columns[formula.time.lower()] if formula.time else None
+    time = columns[formula.time] if formula.time else None
     has_whole_times = time is not None and (
         time.type.kind == "integer" or (time.type.kind == "double" and time.domain.is_integral)
     )
@@ -123,41 +92,17 @@ def declare_columns(
     return replace(statistic, parameters=dict(sorted(domains.items())))
 
 
-def check_rows(
-    statistic: Statistic, root: exp.Expr, compilation: Compilation, query: BoundQuery
-) -> None:
-    """Refuse `query`, the patients' rows, if it may repeat a patient or a formula's column."""
+def describe_columns(statistic: Statistic, rows: PatientRows) -> dict[str, ColumnFacts]:
+    """Return the formula's columns, or refuse `rows` if they may repeat a patient or a column."""
     # Version 4 set max_rows_per_patient to 1 in every model, so its author did not state that.
     is_stated = statistic.max_rows_per_patient == 1 and statistic.version != 4
-    if query.level != "patient" or (
-        not is_stated and compilation.cardinalities.get_cardinality(query.relation).row_count > 1
-    ):
-        raise RefusalError(
-            f"a model needs one row per patient; add GROUP BY {compilation.schema.privacy_unit}, "
-            "or set max_rows_per_patient = 1 if the data has no second row for any patient",
-            root,
-        )
+    rows.require_one_per_patient("a model", is_stated)
     assert statistic.model
-    names = [item.name.lower() for item in query.fields]
-    for name in parse_formula(statistic.model).list_columns():
-        if names.count(name.lower()) > 1:
-            raise InvalidRequestError(
-                f"model.formula has {name}, but sql has several columns of that name; rename one, "
-                f"or write SELECT * REPLACE (... AS {name})"
-            )
+    names = parse_formula(statistic.model).list_columns()
+    return {name: rows.describe_column(name, "model.formula") for name in names}
 
 
-def _infer_bounds(facts: _ColumnFacts, is_duration: bool) -> Bounds | None:
-    if facts.type.kind == "boolean":
-        return Bounds(Decimal(0), Decimal(1))
-    low, high = (end / 10**facts.type.scale for end in (facts.domain.low, facts.domain.high))
-    low = max(low, 0) if is_duration else low
-    if not -(limit := 10**MAX_INTEGER_DIGITS - 1) < low < high < limit:
-        return None
-    return Bounds(Decimal(math.floor(low)), Decimal(math.ceil(high)))
-
-
-def _declare_levels(name: str, facts: _ColumnFacts, declared: KeyDomain | None) -> KeyDomain:
+def _declare_levels(name: str, facts: ColumnFacts, declared: KeyDomain | None) -> KeyDomain:
     if declared and declared.includes_null:
         raise InvalidRequestError(
             f"keys.{name} has includes_null; in a model, give NULL a level with coalesce in sql"
@@ -180,10 +125,8 @@ def _declare_levels(name: str, facts: _ColumnFacts, declared: KeyDomain | None) 
     return KeyDomain(type=_LEVEL_TYPES[facts.type.kind], values=texts)
 
 
-def lower_statistic(statistic: Statistic) -> tuple[Statistic, exp.Expr]:
-    """Return the declarations and the syntax tree that a run executes: for a model, a round."""
-    if not statistic.model:
-        return statistic, parse_sql(statistic.sql)
+def lower_model(statistic: Statistic) -> tuple[Statistic, exp.Expr]:
+    """Return the declarations and the syntax tree of one round."""
     design = build_design(statistic)
     if design.is_outdated:
         raise InvalidRequestError("linear and Poisson models of Riverbend 0.4 no longer run")
@@ -196,9 +139,7 @@ def lower_statistic(statistic: Statistic) -> tuple[Statistic, exp.Expr]:
     del parameters[FIT_ID], parameters[FIT_ROUND]
     periods = KeyDomain(type="int", minimum="0", maximum=str(LAST_PERIOD))
     keys = {"period": periods} if design.period_sums else {}
-    root = parse_sql(format_round_sql(design))
-    # The author's SQL is parsed alone, so that it cannot close the parenthesis around it.
-    root.args["with_"].expressions[0].set("this", parse_sql(statistic.sql))
+    root = attach_cohort(format_round_sql(design), statistic.sql)
     return replace(
         statistic, parameters=parameters, bounds={}, keys=keys, max_rows_per_patient=1
     ), root

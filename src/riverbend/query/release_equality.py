@@ -21,7 +21,7 @@ def has_same_release(plan: Plan, release: ReleaseSpec, columns_read: Iterable[st
     expected = plan.release
     if release.column_ranges is msgspec.UNSET:
         expected = msgspec.structs.replace(expected, column_ranges=msgspec.UNSET)
-    # Without truncated_keys, the survival estimators refuse every declared key.
+    # Without truncated_keys, the log-rank test refuses every declared key.
     if release.truncated_keys is msgspec.UNSET:
         expected = msgspec.structs.replace(expected, truncated_keys=msgspec.UNSET)
     return has_same_columns and renumber_columns(expected) == renumber_columns(release)

@@ -25,7 +25,7 @@ from riverbend.model.relations import walk_relation
 from riverbend.model.scalars import parse_scalar
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import Statistic, expand_key_domain
-from riverbend.query import limits, regression
+from riverbend.query import limits
 from riverbend.query.analysis.automata import StepCounter
 from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.analysis.key_neighbors import list_nearby_values
@@ -33,8 +33,7 @@ from riverbend.query.analysis.key_texts import KeyTexts
 from riverbend.query.analysis.unmatched_texts import MAX_STEP_COUNT, Mismatch, TextChecker, TextTest
 from riverbend.query.binder.cell_tables import convert_key_value
 from riverbend.query.binder.declarations import DOUBLE_KEY_DIGITS, DeclaredKey
-from riverbend.query.compiler import bind_statistic
-from riverbend.query.syntax.parsing import parse_sql
+from riverbend.query.compiler import bind_patient_rows, bind_statistic, lower_statistic
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import quote_value
 
@@ -97,10 +96,10 @@ def _list_declared_keys(
     statistic: Statistic, schema: Schema
 ) -> tuple[list[DeclaredKey], DomainInference]:
     """Return the group keys with declared values, or the categorical columns of a model."""
-    rows = regression.remove_model(statistic) if statistic.model else statistic
-    _, compilation, query = bind_statistic(rows, parse_sql(rows.sql), schema)
     if not statistic.model:
+        _, compilation, _ = bind_statistic(*lower_statistic(statistic, schema), schema)
         return compilation.declared_keys, compilation.inference
+    _, compilation, query = bind_patient_rows(statistic, schema)
     keys, columns = [], {item.name.lower(): item.expression for item in query.fields}
     for name, entry in statistic.keys.items():
         column, label = columns[name.lower()], f"keys.{name}"

@@ -7,6 +7,7 @@ from riverbend.aggregator.description import ErrorEstimate
 from riverbend.model.scalars import format_scalar
 from riverbend.model.statistic import KeyDomain, ParameterDomain, Statistic
 from riverbend.views.blocks import Section
+from riverbend.views.formatting import format_value
 
 
 def describe_cost(epsilon: Decimal, max_runs: int) -> str:
@@ -29,6 +30,9 @@ def list_declarations(statistic: Statistic) -> list[str]:
     ]
     if model := statistic.model:
         lines[:0] = [f"{model.family} model: {model.formula}", f"rounds: {model.round_count}"]
+    if analysis := statistic.analysis:
+        entries = analysis.get_entries().items()
+        lines[:0] = [f"{analysis.section}.{key}: {format_value(value)}" for key, value in entries]
     lines += [
         f"bounds of {name}: {format_scalar(bounds.low)} to {format_scalar(bounds.high)}"
         for name, bounds in sorted(statistic.bounds.items())
