@@ -440,9 +440,13 @@ class LedgerChecker:
         ), "a read shows a policy as confirmed that a restore can undo"
 
     def check_debit_rows(self, rows):
-        entries = (self._records[key].entry for key in self._receipted_hashes)
+        entries = [self._records[key].entry for key in self._receipted_hashes]
         value_ids = {_get_value_id(item) for item in entries if isinstance(item, ledger.DebitEntry)}
+        verdicts = (item for item in entries if isinstance(item, ledger.VerdictEntry))
+        settled_ids = {run_id for verdict in verdicts for run_id in verdict.settled}
         for row in rows:
+            if row.state == "settled" and row.is_confirmed:
+                assert row.hold.run_id in settled_ids, "a confirmed verdict has no receipt"
             is_durable = _get_value_id(row.hold) in value_ids
             assert is_durable or not row.is_confirmed, "a confirmed debit has no receipt"
             key = (row.hold.run_id, row.hold.dataset.partition("/")[0])

@@ -4,9 +4,18 @@ from unittest import mock
 
 import pytest
 
+from riverbend.owner.leader import reports
 from riverbend.owner.leader.debit_queue import DebitQueue
+from riverbend.protocol.owner_calls import ListDebits
 from tests.simulation.network_campaign import wait_until
-from tests.simulation.network_scenario import OWNER, has_envelope, open_scenario
+from tests.simulation.network_scenario import (
+    DATA_OWNER,
+    DATASET,
+    OWNER,
+    has_envelope,
+    is_report,
+    open_scenario,
+)
 
 
 def call_at_verdict(simulation, is_accepted, function):
@@ -58,3 +67,31 @@ def test_a_restored_hospital_returns_an_interrupted_run_to_a_restored_hub():
             simulation.run_for(20)
         scenario.resume_run(scenario.run_id)
         assert scenario.finish() == ("delivered", False)
+
+
+def read_debit(scenario):
+    call = ListDebits(DATASET, None, None, None, 10)
+    (row,) = scenario.call_group(DATA_OWNER, call)
+    return row.state, row.is_confirmed
+
+
+def test_a_settled_debit_is_unconfirmed_while_a_restore_can_undo_its_verdict():
+    with open_scenario(0) as scenario:
+        backup = scenario.deployment.create_backup(OWNER)
+        scenario.submit_run()
+        call_at_verdict(scenario.simulation, True, lambda: setattr(scenario, "is_lost", is_report))
+        assert read_debit(scenario) == ("settled", False)
+        scenario.stop_losing_calls()
+        scenario.simulation.run_for(15)
+        assert read_debit(scenario) == ("settled", True)
+        scenario.deployment.restore_backup(OWNER, backup)
+        scenario.simulation.run_for(15)
+        assert read_debit(scenario) == ("settled", True)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_read_just_after_a_verdict_does_not_wait_for_its_deferred_receipt(seed):
+    with open_scenario(seed) as scenario, mock.patch.object(reports, "_RECEIPT_DELAY_SECONDS", 60):
+        scenario.submit_run()
+        call_at_verdict(scenario.simulation, True, lambda: None)
+        assert read_debit(scenario) == ("settled", True)

@@ -405,7 +405,7 @@ class Debit(msgspec.Struct, frozen=True, kw_only=True):
     partial: list[int] | None
     # Sent with partial since 0.3: the patients whom engine errors left out, plus noise.
     noised_omitted_count: int | None = None
-    # False if a restore of the hospital could still undo the debit, or its refund.
+    # False if a restore of the hospital could still undo the debit, or its state.
     is_confirmed: bool = True
     # Always True: every envelope travels with its claim.
     is_escrow: bool = True

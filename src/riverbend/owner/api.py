@@ -58,6 +58,8 @@ class OwnerApi:
     _state: OwnerState
     _replica: Replica
     _credentials: Credentials
+    # Has the leader send the receipt of every record at once.
+    _request_receipt: Callable[[], None]
     # Set by the node after each batch of commands.
     has_applied: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -154,6 +156,8 @@ class OwnerApi:
 
     async def _confirm_read(self, position: int) -> bool:
         """Tell whether no restore can undo the records up to position, after a short wait."""
+        if position > self._state.ledger.receipted_position:
+            self._request_receipt()
         with contextlib.suppress(UnavailableError):
             await self.wait_for_receipt(position, "no receipt", _RECEIPT_WAIT_SECONDS)
             return True

@@ -38,9 +38,12 @@ from riverbend.owner.snapshots import SnapshotStore
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.calls import AddMember, GetNodeStatus, NodeStatus
+from riverbend.protocol.encoding import encode
+from riverbend.protocol.owner_calls import RequestReceipt
 from riverbend.system.configuration import HUB_GROUP, NodeConfig
 from riverbend.system.cores import count_cores
 from riverbend.system.errors import PermissionDeniedError, RiverbendError
+from riverbend.system.futures import discard_outcome
 from riverbend.system.memory_limits import read_memory_bytes
 from riverbend.system.monitoring import Metric, Sample, create_gauge
 from riverbend.system.processes import ForkServer
@@ -86,7 +89,8 @@ class OwnerNode(Node):
         self.service.register(ProbeHub, ["owner"], self._failover.answer_probe)
         self._uptime_clock = UptimeClock()
         self._receipt_marker = ReceiptMarker(config.data_directory)
-        self._api = OwnerApi(self.state, self.replica, self.credentials)
+        self._api = OwnerApi(self.state, self.replica, self.credentials, self._request_receipt)
+        self.service.register(RequestReceipt, ["owner"], self._answer_receipt_request)
         self._api.register_calls(self.service)
         self._dataset_api = DatasetApi(
             config.name,
@@ -286,6 +290,17 @@ class OwnerNode(Node):
     async def check_copies(self, removed_name: str) -> None:
         """Count the copies of each dataset's rows."""
         await self._dataset_api.check_removal(removed_name)
+
+    def _request_receipt(self) -> None:
+        if self._leader_tasks:
+            self._session.request_receipt()
+        else:
+            for peer in self.peers.list_peers():
+                peer.endpoint.send_call(encode(RequestReceipt())).add_done_callback(discard_outcome)
+
+    async def _answer_receipt_request(self, _caller: Identity, _call: RequestReceipt) -> None:
+        if self._leader_tasks:
+            self._session.request_receipt()
 
     def _accept_connection(self, connection: Connection) -> None:
         peer = connection.peer

@@ -36,6 +36,10 @@ def _is_stored_outcome(error: BaseException) -> bool:
     return not (isinstance(error, PermissionDeniedError) and error.is_certificate_invalid)
 
 
+class RequestReceipt(Call[None], frozen=True):
+    """From another replica: a read awaits the ledger's receipt, so a leader sends it at once."""
+
+
 class Decide(Call[Count | None], frozen=True):
     """Commit a signed DecisionDocument. The reply waits until the hub has committed it too.
 
@@ -151,7 +155,7 @@ class DebitRow(msgspec.Struct, frozen=True, array_like=True):
     state: DebitState
     hold: DebitEntry
     plaintext: bytes | None
-    # False if the hub lacks the receipt of the debit or of its refund.
+    # False if the hub lacks the receipt of the debit or of the verdict that state shows.
     is_confirmed: bool = True
 
 

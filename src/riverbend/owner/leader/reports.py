@@ -82,6 +82,8 @@ class ReportStream:
     _recheck_time = -math.inf
     # From this time on, no receipt is deferred.
     _receipt_time = -math.inf
+    # A read waits for the receipt of the record at this position.
+    _awaited_position = 0
     _has_sent_ledger = False
     # When the last report started, and whether the next one is due even if it is empty.
     _report_time, _is_heartbeat_due = -math.inf, False
@@ -99,6 +101,13 @@ class ReportStream:
         """Let receipts carry the records up to position."""
         self._receipts.max_position = position
         self._queue.needs_report.set()
+
+    def request_receipt(self) -> None:
+        """Have the ledger's receipt sent, and the hub's reply committed, without their delays."""
+        self._awaited_position = self._state.ledger.position
+        if self._receipts.is_behind():
+            self._receipt_time = -math.inf
+            self._queue.needs_report.set()
 
     def add_decline(self, run_id: str, reason: str) -> None:
         """Tell the hub in the next report that a run gets no partial."""
@@ -325,6 +334,7 @@ class ReportStream:
         window.sent_charges -= charges
         if report.is_complete:
             self.is_complete.set()
+        is_urgent |= self.receipted_position < self._awaited_position <= last_position
         self.receipted_position = max(self.receipted_position, last_position)
         self._claimed_positions.difference_update(claims)
         verdicts: dict[int, bool] = {}

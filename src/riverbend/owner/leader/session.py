@@ -82,6 +82,11 @@ class HubSession:
             return ["the hub may have lost receipts, which are being sent again"]
         return ["the leader has yet to report its ledger and its held debits to the hub"]
 
+    def request_receipt(self) -> None:
+        """Answer RequestReceipt. Before the session is synced, no receipt is deferred."""
+        if self._is_synced:
+            self._reports.request_receipt()
+
     async def run_until_error(self) -> None:
         """Open the session and serve it. It starts from state, not from a cursor."""
         try:

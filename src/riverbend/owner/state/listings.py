@@ -18,7 +18,7 @@ _PLAINTEXT = """(
 def iterate_debits(state: OwnerState, call: ListDebits) -> Iterator[tuple[DebitRow, int]]:
     """Yield the reply to ListDebits, each row with the position whose receipt confirms it."""
     rows = state.store.execute(
-        f"SELECT position, {_PLAINTEXT}, iif(state = 'refunded', verdict_position, position)"
+        f"SELECT position, {_PLAINTEXT}, max(position, verdict_position)"
         " FROM debits WHERE position < ?1 AND dataset = ?2"
         " AND (?3 IS NULL OR researcher = ?3) AND (?4 IS NULL OR request_id = ?4)"
         " ORDER BY position DESC LIMIT ?5",
