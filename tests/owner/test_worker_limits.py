@@ -72,7 +72,7 @@ def test_plan_that_may_not_fit_is_refused_without_a_large_patient(
 def test_plan_is_refused_only_while_other_programs_hold_its_memory(study, monkeypatch):
     monkeypatch.setattr(supervisor, "read_memory_bytes", lambda: 16 * GIB)
     monkeypatch.setattr(supervisor, "read_available_bytes", read := Mock(return_value=15 * GIB))
-    monkeypatch.setattr(supervisor, "_MEASUREMENT_SECONDS", 0)
+    monkeypatch.setattr(supervisor, "MEASUREMENT_SECONDS", 0)
     small_task, large_task = study.build_task(), study.build_task(sql=MEDIAN_SQL)
 
     async def run_worker():

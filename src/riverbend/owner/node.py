@@ -238,7 +238,7 @@ class OwnerNode(Node):
     def get_warnings(self) -> list[str]:
         """Add what a data owner or an operator should do about each dataset."""
         warnings = super().get_warnings() + list_escrow_warnings(self._list_current_budgets())
-        warnings += list_upgrade_warnings(self.state)
+        warnings += list_upgrade_warnings(self.state) + self._arrays.list_warnings()
         warnings += self._link.list_warnings() if self._leader_tasks else []
         budgets, names = self.state.budgets, self.state.governance.list_dataset_names()
         warnings += [

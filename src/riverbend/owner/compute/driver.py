@@ -85,7 +85,9 @@ class ComputeDriver:
         self._planning_locks: dict[StatisticKey, asyncio.Lock] = {}
         self._working_set = WorkingSet(workers.arrays.get_selected_groups)
         self._published_ids: set[str] = set()
-        self._preloader = Preloader(self._working_set, self._select_arrays, self._map_on_workers)
+        self._preloader = Preloader(
+            self._working_set, self._select_arrays, self._map_on_workers, self._refresh_replicas
+        )
         self._last_run_time = -math.inf
         # Set when a worker may lack a plan.
         self.needs_planning = asyncio.Event()
@@ -216,14 +218,16 @@ class ComputeDriver:
         digest = self._code.get_request(run.request_id, task.dataset).code_digest
         key = self._build_key(task.dataset, digest, task.snapshot_id)
         limits, statistic = self._find_plan(key) or await self._load_plan(key, run)
-        self._check_memory(limits.min_memory_bytes)
         array_groups = tuple(limits.array_groups)
         task = replace(task, array_groups=array_groups, publication_id=key.publication_id)
         fields = run.researcher, arrival_time, deadline, key.snapshot_id
         work = Work(task, *fields, parameters=encode(run.parameters), run_id=run.compute_id())
-        candidate: Candidate = await self._run_dataset_work(
-            work, run.request_id, task.dataset, statistic
-        )
+        share_bytes = min((item[0] for item in self._memory_shares.values() if item), default=0)
+        async with self._preloader.provide_memory(limits.min_memory_bytes, share_bytes):
+            self._check_memory(limits.min_memory_bytes)
+            candidate: Candidate = await self._run_dataset_work(
+                work, run.request_id, task.dataset, statistic
+            )
         self._last_run_time = self._loop.time()
         return candidate
 
@@ -318,12 +322,17 @@ class ComputeDriver:
             return call.decode_reply(await self._peers.send_call(replica, encode(call)))
 
     async def _map_on_workers(self, replica: str, task: tasks.MapArrays) -> None:
-        await self.wait_until_idle()
+        if not task.unmaps_all:
+            await self.wait_until_idle()
         fields = task, BACKGROUND_RESEARCHER, self._loop.time(), math.inf, task.snapshot_id
         workers = [worker for worker in self._snapshot_ids if worker.replica == replica]
         calls = (self._run_work(Work(*fields, required_worker=worker)) for worker in workers)
         async with asyncio.timeout(_MAPPING_TIMEOUT_SECONDS):
             await asyncio.gather(*calls, return_exceptions=True)
+
+    async def _refresh_replicas(self) -> None:
+        await self._peers.refresh_statuses()
+        self.update_workers()
 
     def _check_memory(self, min_bytes: int) -> None:
         """Raise ExecutionError, before any row is read, if no worker has the memory for a plan."""

@@ -1,6 +1,9 @@
-"""Divides a node's memory among its workers. See docs/privacy.md#memory."""
+"""Divides a node's memory among its arrays and workers. See docs/privacy.md#memory."""
 
+import bisect
+import math
 import resource
+from collections.abc import Iterable
 
 from riverbend.system.memory_limits import read_spare_bytes
 
@@ -17,21 +20,53 @@ _WORKERS_SHARE = 7 / 8
 # The address space of the libraries that a worker loads only when a plan needs them.
 _LIBRARY_BYTES = 512 << 20
 _STEP_BYTES = 256 << 20
-# By default, arrays may take this share of the memory, if that leaves this many bytes.
-_MAX_DATA_SHARE, _MIN_OTHER_BYTES = 3 / 4, 7 << 30
+# By default, arrays may take this share of the memory.
+_MAX_DATA_SHARE = 3 / 4
 
 
 def choose_data_bytes(memory_bytes: int) -> int:
     """Return the default data_memory_bytes."""
-    max_bytes = min(memory_bytes * _MAX_DATA_SHARE, memory_bytes - _MIN_OTHER_BYTES)
-    return int(max(max_bytes, memory_bytes * (1 - _WORKERS_SHARE)))
+    return int(memory_bytes * _MAX_DATA_SHARE)
 
 
-def count_excess_bytes(memory_bytes: int, data_bytes: int) -> int:
-    """Return how much of the workers' memory is taken by arrays of the nominal size data_bytes."""
+def divide_beside_arrays(
+    memory_bytes: int, available_bytes: float, worker_count: int, data_bytes: int
+) -> tuple[int, ...]:
+    """Like divide_available_memory, beside arrays of the nominal size data_bytes.
+
+    available_bytes includes the arrays' memory. They never take that of ordinary plans.
+    """
     # An operator who allows more than the default knows that the arrays are smaller than that.
     data_bytes = min(data_bytes, choose_data_bytes(memory_bytes))
-    return max(data_bytes - int(memory_bytes * (1 - _WORKERS_SHARE)), 0)
+    max_bytes = memory_bytes - math.ceil(worker_count * ORDINARY_PLAN_BYTES / _WORKERS_SHARE)
+    excess_bytes = max(min(data_bytes - _count_free_data_bytes(memory_bytes), max_bytes), 0)
+    sizes = memory_bytes - excess_bytes, available_bytes - excess_bytes
+    return divide_available_memory(*sizes, worker_count)
+
+
+def limit_data_bytes(
+    memory_bytes: int, available_bytes: float, worker_count: int, plan_sizes: Iterable[int]
+) -> float:
+    """Return the nominal size of arrays beside which worker 0 has each of plan_sizes.
+
+    A plan that no eviction could make fit is ignored.
+    """
+
+    def get_share(data_bytes: int) -> int:
+        return divide_beside_arrays(memory_bytes, available_bytes, worker_count, data_bytes)[0]
+
+    plan_bytes = max((size for size in plan_sizes if size <= get_share(0)), default=0)
+    if plan_bytes <= get_share(memory_bytes):
+        return math.inf
+    sizes = range(_count_free_data_bytes(memory_bytes), memory_bytes, _STEP_BYTES)
+    count = bisect.bisect(sizes, False, key=lambda size: get_share(size) < plan_bytes)
+    # One step less than fits, since available_bytes varies until the plan's job starts.
+    return sizes[max(count - 2, 0)]
+
+
+def _count_free_data_bytes(memory_bytes: int) -> int:
+    """Return the size of arrays that take nothing from the workers."""
+    return int(memory_bytes * (1 - _WORKERS_SHARE))
 
 
 def divide_memory(memory_bytes: int, worker_count: int) -> tuple[int, ...]:

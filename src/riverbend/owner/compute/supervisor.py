@@ -15,7 +15,7 @@ from riverbend.node.children import RESTART_DELAY_SECONDS, ChildTemplate
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.approved_code import ApprovedCode
 from riverbend.owner.compute.arrays.cache import ArrayCache, Load
-from riverbend.owner.compute.memory_shares import count_excess_bytes, divide_available_memory
+from riverbend.owner.compute.memory_shares import divide_beside_arrays
 from riverbend.protocol.encoding import encode
 from riverbend.system.errors import UnavailableError
 from riverbend.system.memory_limits import read_available_bytes, read_memory_bytes
@@ -28,7 +28,7 @@ _SILENCE_SECONDS, _SILENCE_FACTOR = 10.0, 4
 # The CPU limit that is assumed for verification and planning.
 _PLANNING_SECONDS = 5.0
 # A measurement of the available memory serves for this long.
-_MEASUREMENT_SECONDS = 0.1
+MEASUREMENT_SECONDS = 0.1
 # A task unmaps this many evicted chunks beyond twice those that it maps, since that delays it.
 _MAX_REMOVED_COUNT = 16
 # An idle worker gets a task that only unmaps at this interval.
@@ -63,6 +63,7 @@ class WorkerSupervisor:
         self._processes: dict[int, _WorkerProcess] = {}
         self._release_timer = Timer(self._release_chunks)
         arrays.on_eviction = self._record_eviction
+        arrays.measure_available_bytes = self._measure_available_bytes
 
     @property
     def memory_shares(self) -> tuple[int, ...]:
@@ -71,14 +72,16 @@ class WorkerSupervisor:
         What the workers hold counts as available, since it depends on the rows of earlier scans.
         The arrays count at their nominal size, since the real one is private too.
         """
-        if (now := time.monotonic()) >= self._measurement_time + _MEASUREMENT_SECONDS:
-            connections = (process.connection for process in self._processes.values())
-            available_bytes = read_available_bytes(map(self._template.get_process_id, connections))
-            excess_bytes = count_excess_bytes(self._memory_bytes, self.arrays.nominal_bytes)
-            available_bytes += self.arrays.real_bytes - excess_bytes
-            sizes = self._memory_bytes - excess_bytes, available_bytes, self.worker_count
-            self._memory_shares, self._measurement_time = divide_available_memory(*sizes), now
+        if (now := time.monotonic()) >= self._measurement_time + MEASUREMENT_SECONDS:
+            sizes = self._memory_bytes, self._measure_available_bytes(), self.worker_count
+            self._memory_shares = divide_beside_arrays(*sizes, self.arrays.nominal_bytes)
+            self._measurement_time = now
         return self._memory_shares
+
+    def _measure_available_bytes(self) -> float:
+        connections = (process.connection for process in self._processes.values())
+        process_ids = map(self._template.get_process_id, connections)
+        return read_available_bytes(process_ids) + self.arrays.real_bytes
 
     def is_ready(self) -> bool:
         """Tell whether any worker runs."""
@@ -150,7 +153,9 @@ class WorkerSupervisor:
             self._template.kill_child(process.connection)
             raise UnavailableError(f"cannot send chunks to a worker: {error}") from None
         evicted_keys.difference_update(added)
-        removed = sorted(evicted_keys)[: _MAX_REMOVED_COUNT + 2 * len(added)]
+        removed = sorted(evicted_keys)
+        if not (isinstance(assignment.task, tasks.MapArrays) and assignment.task.unmaps_all):
+            del removed[_MAX_REMOVED_COUNT + 2 * len(added) :]
         evicted_keys.difference_update(removed)
         mapped_keys.difference_update(removed)
         mapped_keys.update(added)

@@ -163,6 +163,8 @@ class MapArrays(Call[None], frozen=True):
     segment_indexes: list[Count]
     array_groups: tuple[Count, ...]
     max_compilation_seconds: _Seconds = 0.0
+    # Whether the worker unmaps every evicted chunk. Any other task unmaps only a few.
+    unmaps_all: bool = False
 
     @property
     def snapshot_id(self) -> str:
@@ -216,6 +218,8 @@ class SelectArrays(Call[bool], frozen=True):
     """Have a replica load chunks in the background. The reply tells whether it has finished."""
 
     selections: dict[CacheId, ArraySelection]
+    # The min_memory_bytes of large plans that have runs. The chunks leave a worker that much.
+    plan_sizes: frozenset[Count] = frozenset()
 
 
 class PeerStatus(msgspec.Struct, frozen=True):

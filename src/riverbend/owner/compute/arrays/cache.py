@@ -8,14 +8,15 @@ import asyncio
 import collections
 import errno
 import itertools
+import math
 import resource
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import NoReturn
 
 from riverbend.owner.compute import tasks
-from riverbend.owner.compute.arrays.load_padding import LoadPadding
-from riverbend.owner.compute.memory_shares import choose_data_bytes
+from riverbend.owner.compute.arrays.load_padding import LoadPadding, create_mapping_padding
+from riverbend.owner.compute.memory_shares import choose_data_bytes, limit_data_bytes
 from riverbend.owner.compute.tasks import ChunkKey
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.storage.array_groups import (
@@ -51,10 +52,16 @@ class ArrayCache:
     def __init__(self, config: NodeConfig, snapshots: SnapshotStore) -> None:
         self.on_damage: Callable[[str], None] = lambda _: None
         self.on_eviction: Callable[[ChunkKey], None] = lambda _: None
+        # Returns the memory that other programs leave to the workers and the chunks.
+        self.measure_available_bytes: Callable[[], float] = lambda: math.inf
         self.nominal_bytes = 0
         # The size of the loaded chunks, which is private.
         self.real_bytes = 0
-        self._max_bytes = config.data_memory_bytes or choose_data_bytes(read_memory_bytes())
+        self._memory_bytes = read_memory_bytes()
+        self._configured_bytes = config.data_memory_bytes or choose_data_bytes(self._memory_bytes)
+        # This is lower while runs of plans with _plan_sizes need the memory.
+        self._max_bytes = self._configured_bytes
+        self._plan_sizes: frozenset[int] = frozenset()
         descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._max_count = min(descriptor_limit // _DESCRIPTORS_PER_CHUNK, _MAX_CHUNK_COUNT)
         self._snapshots = snapshots
@@ -62,6 +69,7 @@ class ArrayCache:
         self._padding = LoadPadding(
             _LOAD_SECONDS, LOAD_SECONDS_PER_BYTE, config.padding_directory / "loads"
         )
+        self._closing_padding = create_mapping_padding(config)
         self._loads: dict[ChunkKey, Load] = {}
         # By CacheId and segment index: the groups in _loads, by number.
         self._groups: dict[tuple[str, int], dict[int, ArrayGroup]] = {}
@@ -84,6 +92,23 @@ class ArrayCache:
         groups = list_array_groups(self._snapshots.get_manifest(snapshot_id).schema)
         numbers = self._selections[cache_id].array_groups
         return {number: group for number, group in enumerate(groups) if number in numbers}
+
+    def list_warnings(self) -> list[str]:
+        """Say if scans have to load chunks again and again. No text may contain a size."""
+        byte_count = chunk_count = 0
+        for cache_id, selection in self._selections.items():
+            groups = self.get_selected_groups(cache_id).values()
+            byte_count += len(selection.preferred_segments) * count_nominal_bytes(groups)
+            chunk_count += len(selection.preferred_segments) * len(groups)
+        if byte_count > self._configured_bytes:
+            remedy = "add memory or replicas, or raise data_memory_bytes"
+        elif chunk_count > self._max_count:
+            remedy = "add replicas, or raise the limit of open files"
+        elif byte_count > self._max_bytes:
+            remedy = "a large plan has part of that memory until its runs end"
+        else:
+            return []
+        return [f"the data exceed this node's memory for them, so runs read the disk; {remedy}"]
 
     def is_cached(self, key: ChunkKey, load: Load) -> bool:
         """Tell whether load, a result of request_chunks, has not been evicted."""
@@ -111,13 +136,18 @@ class ArrayCache:
             self._free_capacity(set(keys), may_evict_preferred=True)
         return {key: self._loads[key] for key in keys}
 
-    def select_arrays(self, call: tasks.SelectArrays, thread_count: int) -> bool:
+    def select_arrays(self, call: tasks.SelectArrays, worker_count: int) -> bool:
         """Answer SelectArrays."""
-        if call.selections != self._selections or not self._preloading:
+        has_changed = (call.selections, call.plan_sizes) != (self._selections, self._plan_sizes)
+        if call.plan_sizes != self._plan_sizes:
+            sizes = self._memory_bytes, self.measure_available_bytes(), worker_count
+            max_bytes = min(limit_data_bytes(*sizes, call.plan_sizes), self._configured_bytes)
+            self._max_bytes, self._plan_sizes = int(max_bytes), call.plan_sizes
+        if has_changed or not self._preloading:
             self._selections = call.selections
             if self._preloading:
                 self._preloading.cancel()
-            self._preloading = asyncio.create_task(self._preload_chunks(thread_count))
+            self._preloading = asyncio.create_task(self._preload_chunks(worker_count))
         if is_done := self._preloading.done():
             # The next call restores what has been evicted by then.
             self._preloading = None
@@ -166,6 +196,8 @@ class ArrayCache:
                     if pending := [self._loads[key] for key in keys if key in self._loads]:
                         await asyncio.wait(pending)
 
+        if self._plan_sizes:
+            await self._shrink_to_capacity()
         for is_preferred in (True, False):
             segments = (
                 _list_keys(cache_id, [index], item.array_groups)
@@ -174,6 +206,15 @@ class ArrayCache:
             )
             lanes = (preload_segments(segments, is_preferred) for _ in range(thread_count))
             await asyncio.gather(*lanes)
+
+    async def _shrink_to_capacity(self) -> None:
+        """Evict chunks and close them, in a time that follows from their nominal size."""
+        start_time, byte_count = time.monotonic(), self.nominal_bytes
+        self._free_capacity((), may_evict_preferred=True)
+        if byte_count := byte_count - self.nominal_bytes:
+            await asyncio.to_thread(close_unused_chunks)
+            seconds = self._closing_padding.pad_duration(byte_count, time.monotonic() - start_time)
+            await asyncio.sleep(start_time + seconds - time.monotonic())
 
     def _is_over_capacity(self) -> bool:
         return self.nominal_bytes > self._max_bytes or len(self._loads) > self._max_count

@@ -7,6 +7,10 @@ import random
 import time
 from pathlib import Path
 
+from riverbend.system.configuration import NodeConfig
+
+# Mapping a full segment takes about half of its padded duration.
+_MAPPING_SECONDS, _MAPPING_SECONDS_PER_BYTE = 0.004, 0.15e-9
 # A load is late after a secret share of its padded duration, which is at least this.
 _MIN_THRESHOLD_SHARE = 0.6
 _GROWTH_FACTOR = 1.5
@@ -74,3 +78,9 @@ class LoadPadding:
 
     def _draw_share(self) -> float:
         return self._generator.uniform(_MIN_THRESHOLD_SHARE, 1)
+
+
+def create_mapping_padding(config: NodeConfig) -> LoadPadding:
+    """Return the padding for mapping, unmapping and freeing chunks."""
+    directory = config.padding_directory / "mappings"
+    return LoadPadding(_MAPPING_SECONDS, _MAPPING_SECONDS_PER_BYTE, directory)

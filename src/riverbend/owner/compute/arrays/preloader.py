@@ -1,52 +1,120 @@
-"""Has every replica load its arrays, and every worker map them, ahead of the first run."""
+"""Has every replica load its arrays ahead of the first run, and evict them for a large plan."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+import contextlib
+from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, field
 from typing import NoReturn
 
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.arrays.working_set import WorkingSet
+from riverbend.owner.compute.memory_shares import ORDINARY_PLAN_BYTES
+from riverbend.owner.compute.supervisor import MEASUREMENT_SECONDS
 from riverbend.system.errors import RiverbendError
 
 _POLL_INTERVAL_SECONDS, _RETRY_SECONDS = 0.1, 1.0
+# A large plan keeps its memory this long after a run, so that a series of runs evicts only once.
+_RETENTION_SECONDS = 30.0
+# Its first run waits at most this long for a replica to evict.
+_EVICTION_TIMEOUT_SECONDS = 10.0
+
+
+@dataclass
+class _PlanDemand:
+    """The runs that need one amount of memory."""
+
+    run_count: int = 0
+    # None if the workers had that much already.
+    eviction: asyncio.Task[None] | None = None
 
 
 @dataclass
 class Preloader:
-    """Both functions take the name of a replica. Set has_changed when working_set has."""
+    """The first two functions take a replica's name. Set has_changed when working_set has."""
 
     _working_set: WorkingSet
     _select_arrays: Callable[[str, tasks.SelectArrays], Awaitable[bool]]
     _map_on_workers: Callable[[str, tasks.MapArrays], Awaitable[None]]
+    # Updates the leader's knowledge of each replica's capacity and memory shares.
+    _refresh_replicas: Callable[[], Awaitable[None]]
     has_changed: asyncio.Event = field(default_factory=asyncio.Event)
     is_busy: bool = False
+    # By min_memory_bytes.
+    _demands: dict[int, _PlanDemand] = field(default_factory=dict)
+
+    @contextlib.asynccontextmanager
+    async def provide_memory(self, plan_bytes: int, share_bytes: int) -> AsyncIterator[None]:
+        """Keep the arrays small enough for a run that needs plan_bytes, if that is possible.
+
+        share_bytes is what a worker on every replica has now. With less, wait for the eviction.
+        """
+        if plan_bytes <= ORDINARY_PLAN_BYTES:
+            yield
+            return
+        if not (demand := self._demands.get(plan_bytes)):
+            demand = self._demands[plan_bytes] = _PlanDemand()
+            self.has_changed.set()
+            if plan_bytes > share_bytes:
+                demand.eviction = asyncio.create_task(self._evict_arrays())
+        demand.run_count += 1
+        try:
+            if demand.eviction:
+                await asyncio.shield(demand.eviction)
+            yield
+        finally:
+            asyncio.get_running_loop().call_later(_RETENTION_SECONDS, self._end_run, plan_bytes)
+
+    def _end_run(self, plan_bytes: int) -> None:
+        self._demands[plan_bytes].run_count -= 1
+        if not self._demands[plan_bytes].run_count:
+            del self._demands[plan_bytes]
+            self.has_changed.set()
 
     async def preload_arrays(self) -> NoReturn:
-        """Follow the working set, until cancelled."""
+        """Follow the working set and the demands of large plans, until cancelled."""
         while True:
             self.has_changed.clear()
             self.is_busy = True
-            await asyncio.gather(*map(self._prepare_replica, self._working_set.selections))
-            self.is_busy = False
-            await self.has_changed.wait()
+            # Mapping waits until the hospital is idle, so a change does not wait for its end.
+            preparation = asyncio.create_task(self._prepare_replicas())
+            try:
+                await self.has_changed.wait()
+            finally:
+                preparation.cancel()
+
+    async def _evict_arrays(self) -> None:
+        await asyncio.gather(*map(self._evict_on_replica, self._working_set.selections))
+        await asyncio.sleep(MEASUREMENT_SECONDS)
+        await self._refresh_replicas()
+
+    async def _evict_on_replica(self, replica: str) -> None:
+        """The scheduler gives each worker the task, since only it knows that a scan has ended."""
+        with contextlib.suppress(RiverbendError, TimeoutError):
+            async with asyncio.timeout(_EVICTION_TIMEOUT_SECONDS):
+                if selections := await self._send_selections(replica):
+                    task = tasks.MapArrays(next(iter(selections)), [], (), unmaps_all=True)
+                    await self._map_on_workers(replica, task)
+
+    async def _prepare_replicas(self) -> None:
+        await asyncio.gather(*map(self._prepare_replica, self._working_set.selections))
+        self.is_busy = False
 
     async def _prepare_replica(self, replica: str) -> None:
         try:
-            while True:
-                selections = self._working_set.selections.get(replica)
-                if not selections:
-                    return
-                if await self._select_arrays(replica, tasks.SelectArrays(selections)):
-                    break
-                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+            selections = await self._send_selections(replica)
             for cache_id, (groups, preferred_segments, _) in selections.items():
                 # One segment at a time, so that a new run does not wait long for a worker.
                 for index in preferred_segments:
-                    if self.has_changed.is_set():
-                        return
-                    task = tasks.MapArrays(cache_id, [index], groups)
-                    await self._map_on_workers(replica, task)
+                    await self._map_on_workers(replica, tasks.MapArrays(cache_id, [index], groups))
         except (RiverbendError, TimeoutError):
             await asyncio.sleep(_RETRY_SECONDS)
             self.has_changed.set()
+
+    async def _send_selections(self, replica: str) -> dict[str, tasks.ArraySelection]:
+        """Return the replica's selections, once it has loaded and evicted chunks for them."""
+        while selections := self._working_set.selections.get(replica, {}):
+            call = tasks.SelectArrays(selections, frozenset(self._demands))
+            if await self._select_arrays(replica, call):
+                break
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        return selections

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from riverbend.engine.operators.storage import get_storage
 from riverbend.owner.compute import tasks
-from riverbend.owner.compute.arrays.load_padding import LoadPadding
+from riverbend.owner.compute.arrays.load_padding import create_mapping_padding
 from riverbend.storage.array_groups import (
     ArrayGroup,
     count_nominal_bytes,
@@ -21,9 +21,6 @@ from riverbend.storage.sealed_chunks import map_chunk
 from riverbend.storage.snapshot import Snapshot, read_manifest
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.processes import receive_descriptors
-
-# Mapping a full segment takes about half of its padded duration.
-_MAPPING_SECONDS, _MAPPING_SECONDS_PER_BYTE = 0.004, 0.15e-9
 
 
 class _MappedChunk(NamedTuple):
@@ -41,9 +38,7 @@ class WorkerChunks:
         self.mapped_bytes = 0
         self._config = config
         self._channel = channel
-        self._padding = LoadPadding(
-            _MAPPING_SECONDS, _MAPPING_SECONDS_PER_BYTE, config.padding_directory / "mappings"
-        )
+        self._padding = create_mapping_padding(config)
         self._snapshots = weakref.WeakValueDictionary[str, Snapshot]()
         self._mapped_chunks: dict[tasks.ChunkKey, _MappedChunk] = {}
         # The descriptor of each chunk that has to be mapped, or None if it has to be unmapped.
