@@ -77,7 +77,7 @@ def start_run(snapshot_id, snapshot_ids, replies, slots=None):
     futures = [asyncio.create_task(asyncio.sleep(0, encode(reply))) for reply in replies]
     workers.call_worker.side_effect = [*futures, asyncio.Future()]
     code = mock.Mock(get_request=lambda *_: SimpleNamespace(code_digest=CODE_DIGEST))
-    peers = mock.Mock(list_peers=list, list_replicas=list)
+    peers = mock.Mock(list_peers=list, list_replicas=list, refresh_statuses=mock.AsyncMock())
     driver = ComputeDriver(state, commands.append, code, workers, peers, snapshots)
     run = mock.Mock(request_id="request", researcher="rika", parameters={})
     task = tasks.ComputePartials(DATASET, snapshot_id, ["run"], b"")
