@@ -5,6 +5,7 @@ import mmap
 import os
 import random
 import socket
+import threading
 from types import SimpleNamespace
 
 import numpy as np
@@ -60,7 +61,7 @@ class Replica:
         self.snapshot = open_snapshot(directory / snapshot_id)
         paths = {"snapshot_directory": directory, "verification_directory": directory / "verified"}
         self.config = SimpleNamespace(
-            **paths, padding_directory=directory / "padding", shares_cores=False
+            **paths, padding_directory=directory / "padding", shares_cores=False, worker_count=2
         )
         self.store = SnapshotStore(self.config)
         asyncio.run(self.store.verify_installed_snapshots())
@@ -145,12 +146,12 @@ def test_a_flipped_bit_at_either_end_of_any_array_fails_the_load_of_its_group(tm
 def test_neither_its_file_nor_its_descriptor_can_change_a_chunk(tmp_path):
     replica = Replica(tmp_path)
     _, chunk = replica.store.load_chunks(replica.snapshot.id, 0, AGE.values())
-    expected = map_chunk(chunk.descriptor)[:]
+    expected = bytes(map_chunk(chunk.descriptor))
     replica.flip_bit(0, replica.snapshot.segments[0].description.arrays["age"].byte_offset)
     for function, arguments in ((os.pwrite, (b"x", 0)), (os.ftruncate, (0,)), (mmap.mmap, (0,))):
         with pytest.raises(PermissionError):
             function(chunk.descriptor, *arguments)
-    assert map_chunk(chunk.descriptor)[:] == expected
+    assert bytes(map_chunk(chunk.descriptor)) == expected
 
 
 @pytest.mark.usefixtures("skip_padding")
@@ -174,7 +175,7 @@ def test_a_chunk_that_faulty_memory_has_changed_is_evicted(tmp_path, monkeypatch
         arrays.on_eviction = evicted.set_result
         _, chunk = await replica.load_part(arrays, AGE, 0, 4)
         with (tmp_path / "faulty").open("w+b", 0) as file:
-            file.write(map_chunk(chunk.descriptor)[::-1])
+            file.write(bytes(map_chunk(chunk.descriptor))[::-1])
             os.dup2(file.fileno(), chunk.descriptor)
         rehashing = asyncio.create_task(arrays.rehash_chunks())
         key = await asyncio.wait_for(evicted, 60)
@@ -249,3 +250,13 @@ def test_an_import_of_equal_rows_loads_and_maps_them_again(tmp_path, skip_paddin
     worker = WorkerChunks(replica.config, None)
     first, second = (worker.open_snapshot(replica.snapshot.id + item) for item in "12")
     assert first is not second
+
+
+def test_one_job_loads_as_many_segments_at_once_as_the_node_has_workers(tmp_path, monkeypatch):
+    def load_in_pairs(*arguments, load_chunks=SnapshotStore.load_chunks):
+        barrier.wait(30)
+        return load_chunks(*arguments)
+
+    replica, barrier = Replica(tmp_path), threading.Barrier(2)
+    monkeypatch.setattr(SnapshotStore, "load_chunks", load_in_pairs)
+    assert len(asyncio.run(replica.load_part(replica.create_cache(2**40), AGE))) == 4 * len(AGE)

@@ -40,7 +40,7 @@ class MappedSegment:
         self.description = description
         self.path = directory / description.file_name
         # The mapping and the byte offset of each array that is in memory.
-        self.buffers: dict[str, tuple[mmap.mmap, int]] = {}
+        self.buffers: dict[str, tuple[mmap.mmap | memoryview, int]] = {}
 
     def use_file(self, mapping: mmap.mmap) -> None:
         """Read every array from mapping, which has the segment's whole file."""

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from riverbend.storage.checksums import CheckedRange
 from riverbend.storage.format import SnapshotError
+from riverbend.storage.huge_pages import allocate_huge_pages, map_descriptor
 from riverbend.system.memory_limits import may_swap
 
 _logger = logging.getLogger(__name__)
@@ -22,10 +23,9 @@ _MAP_LOCKED = 0x2000
 _unused_resources: list[ExitStack] = []
 
 
-def map_chunk(descriptor: int, flags: int = 0) -> mmap.mmap:
+def map_chunk(descriptor: int, flags: int = 0) -> memoryview:
     """Map a chunk with all its pages, so that reading it causes no page fault."""
-    # Before Linux 6.7, a sealed file refuses even a read-only MAP_SHARED.
-    return mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE | mmap.MAP_POPULATE | flags, mmap.PROT_READ)
+    return map_descriptor(descriptor, mmap.MAP_POPULATE | flags)
 
 
 def close_unused_chunks() -> None:
@@ -50,6 +50,7 @@ class SealedChunk:
         resources = ExitStack()
         resources.callback(os.close, self.descriptor)
         weakref.finalize(self, _unused_resources.append, resources)
+        allocate_huge_pages(self.descriptor, self.size)
         with path.open("rb") as file:
             for start, end, *_ in ranges:
                 while start < end:
@@ -58,6 +59,7 @@ class SealedChunk:
                     ):
                         raise SnapshotError(f"{path} ends at byte {start}, expected {end} or more")
                     start += count
+        self.size = os.fstat(self.descriptor).st_size
         fcntl.fcntl(self.descriptor, fcntl.F_ADD_SEALS, _SEALS)
         if may_swap():
             try:
@@ -68,7 +70,7 @@ class SealedChunk:
 
     def verify_content(self) -> None:
         """Raise SnapshotError unless the memory has the checksums of its ranges."""
-        with map_chunk(self.descriptor) as mapping, memoryview(mapping) as view:
+        with map_chunk(self.descriptor) as view:
             offset = 0
             for item in self._ranges:
                 with view[offset : (offset := offset + item.end - item.start)] as content:

@@ -23,6 +23,7 @@ from riverbend.storage.format import (
     Segment,
     StoredArray,
 )
+from riverbend.storage.huge_pages import HUGE_PAGE_BYTES
 from riverbend.storage.layout import Layout
 from riverbend.storage.sorting import mark_changes, sort_rows
 from riverbend.storage.trees import compute_ranks
@@ -32,8 +33,6 @@ from riverbend.system.threads import ThreadPool
 # per patient. For the others, deriving it from the row numbers is as fast.
 _MAX_PATIENT_BITMAP_COUNT = 32
 _MIN_ENTRIES_PER_PATIENT = 1 / 32
-# Linux caches a file in huge pages, which scans read faster, only where one write covers a page.
-_HUGE_PAGE_BYTES = 2 << 20
 
 
 @dataclass(frozen=True)
@@ -54,7 +53,8 @@ class _ArrayWriter:
 
     def __init__(self, file: BinaryIO) -> None:
         self._file = file
-        self._page = np.empty(_HUGE_PAGE_BYTES, np.uint8)
+        # Linux caches a file in huge pages, which are read faster, only where one write covers one.
+        self._page = np.empty(HUGE_PAGE_BYTES, np.uint8)
         self.digest = hashlib.sha256()
         self.size = 0
 
@@ -74,16 +74,16 @@ class _ArrayWriter:
     def finish_file(self) -> None:
         """Write the padding and the bytes that do not fill a huge page, and sync the file."""
         self._append_bytes(np.zeros(FILE_PADDING, np.uint8))
-        self._write_bytes(self._page[: self.size % _HUGE_PAGE_BYTES])
+        self._write_bytes(self._page[: self.size % HUGE_PAGE_BYTES])
         self._file.flush()
         os.fsync(self._file.fileno())
 
     def _append_bytes(self, content: Array) -> None:
         while len(content):
-            target = self._page[self.size % _HUGE_PAGE_BYTES :][: len(content)]
+            target = self._page[self.size % HUGE_PAGE_BYTES :][: len(content)]
             target[:], content = content[: len(target)], content[len(target) :]
             self.size += len(target)
-            if not self.size % _HUGE_PAGE_BYTES:
+            if not self.size % HUGE_PAGE_BYTES:
                 self._write_bytes(self._page)
 
     def _write_bytes(self, content: Array) -> None:

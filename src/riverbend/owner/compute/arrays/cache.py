@@ -28,6 +28,7 @@ from riverbend.storage.array_groups import (
 from riverbend.storage.format import SnapshotError
 from riverbend.storage.sealed_chunks import SealedChunk, close_unused_chunks
 from riverbend.system.configuration import NodeConfig
+from riverbend.system.cores import count_cores
 from riverbend.system.errors import InvalidRequestError, RiverbendError, UnavailableError
 from riverbend.system.futures import call_in_daemon_thread, complete_future
 from riverbend.system.memory_limits import read_memory_bytes
@@ -77,6 +78,8 @@ class ArrayCache:
         self._use_counts = collections.Counter[tuple[str, tuple[int, ...]]]()
         self._selections: Mapping[str, tasks.ArraySelection] = {}
         self._preloading: asyncio.Task[None] | None = None
+        # A load holds this for its padded time.
+        self._load_semaphore = asyncio.Semaphore(config.worker_count or count_cores())
         self._load_tasks: set[asyncio.Task[None]] = set()
         self._has_chunks = asyncio.Event()
 
@@ -274,15 +277,16 @@ class ArrayCache:
             self.nominal_bytes += count_nominal_bytes(groups.values())
 
     def _start_loads(self, loads: dict[ChunkKey, Load]) -> None:
-        """Load one segment after another, in one thread."""
+        """Load the segments in order, as many at once as the node has cores."""
 
-        async def load_segments() -> None:
-            for _, keys in itertools.groupby(loads, lambda key: key[:2]):
-                await self._load_segment({key: (loads[key], groups[key]) for key in keys})
+        async def load_in_turn(entries: dict[ChunkKey, tuple[Load, ArrayGroup]]) -> None:
+            async with self._load_semaphore:
+                await self._load_segment(entries)
 
-        groups = {key: self._groups[key[:2]][key[2]] for key in loads}
-        self._load_tasks.add(task := asyncio.create_task(load_segments()))
-        task.add_done_callback(self._load_tasks.remove)
+        for segment, keys in itertools.groupby(loads, lambda key: key[:2]):
+            entries = {key: (loads[key], self._groups[segment][key[2]]) for key in keys}
+            self._load_tasks.add(task := asyncio.create_task(load_in_turn(entries)))
+            task.add_done_callback(self._load_tasks.remove)
 
     async def _load_segment(self, entries: dict[ChunkKey, tuple[Load, ArrayGroup]]) -> None:
         (cache_id, index, _), groups = next(iter(entries)), [g for _, g in entries.values()]
