@@ -9,6 +9,7 @@ from riverbend.hub.blobs import calls as blob_calls
 from riverbend.hub.blobs.files import BlobFiles
 from riverbend.hub.blobs.format import HEADER, Extent
 from riverbend.owner.compute import tasks
+from riverbend.owner.compute.rounds.calls import ExecuteRound, Scan
 from riverbend.protocol import calls, catalogs, hub_calls, owner_calls, snapshot_calls
 from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.documents import compute_request_id
@@ -200,8 +201,10 @@ class CallGenerator:
             tasks.RunTask(0, replace(task, part_index=1, part_count=2)),
             tasks.RunTask(0, replace(task, exact_parts=exact_parts)),
             tasks.RunTask(0, tasks.PlanStatistic(self._request_id, DATASET, self._snapshot_id)),
+            ExecuteRound([Scan(task, [0], 0.001)], 0.001, [0.01]),
             tasks.GetPeerStatus(),
             tasks.ProbeHub(),
+            owner_calls.RequestReceipt(),
             tasks.ReadSnapshotChunk(snapshot_id, "manifest.json", 0),
         ]
         return [

@@ -13,6 +13,7 @@ import pytest
 import riverbend
 from riverbend.node.service import Service
 from riverbend.owner.compute import tasks
+from riverbend.owner.compute.rounds.calls import ExecuteRound, Scan
 from riverbend.protocol import calls, hub_calls, owner_calls
 from riverbend.protocol.documents import (
     DecisionDocument,
@@ -252,8 +253,12 @@ def test_a_profile_cannot_act_in_another_role_or_for_another_hospital(scenario):
             owner_calls.SetPolicy(bytes(32), dataset, {"budget": 10**12}),
             owner_calls.ListDebits(dataset, None, None, None, 10),
             tasks.RunTask(
-                0, tasks.ComputePartials(dataset, "0" * 64, [scenario.released_run], bytes(32))
+                0,
+                task := tasks.ComputePartials(
+                    dataset, "0" * 64, [scenario.released_run], bytes(32)
+                ),
             ),
+            ExecuteRound([Scan(task, [0], 0.0)], 0.0, [0.0]),
         ]:
             with pytest.raises(riverbend.PermissionDeniedError):
                 asyncio.run(call_target(name, call))

@@ -101,7 +101,7 @@ class FakeWorker:
             path_counts["batch of runs"] += len(runs) > 1
             path_counts["scan split"] += task.part_count > 1
             path_counts["scan interrupted"] += is_interrupted
-            if is_interrupted or task.part_count > 1:
+            if is_interrupted or task.part_count > 1 or task.omits_candidates:
                 values = [], b"" if is_interrupted else bytes(8 * len(runs))
             else:
                 values = (

@@ -224,6 +224,9 @@ def install_fakes(simulation):
             SystemRandom=lambda: simulation.random
         ),
         "owner.compute.padded_dispatcher.time": SimpleNamespace(monotonic=lambda: simulation.now),
+        "owner.compute.rounds.gate.random": SimpleNamespace(SystemRandom=lambda: simulation.random),
+        "owner.compute.rounds.gate.time": clock,
+        "owner.compute.rounds.gate.sleep_until": lambda time: asyncio.sleep(time - simulation.now),
         "owner.compute.supervisor.read_available_bytes": lambda _: float("inf"),
         "owner.node.ChildTemplate": FakeWorkerTemplate,
         # A simulation is shorter than the real timeout.

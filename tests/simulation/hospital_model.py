@@ -75,6 +75,8 @@ class HospitalModel:
         self.slowdowns = {}
         # Returns a further factor for each scan's elapsed time, as from waits for a core.
         self.draw_slowdown = lambda: 1
+        # Returns a further wait within each scan.
+        self.draw_stall_seconds = lambda: 0.0
         # The wait for a core that each job reports from outside its scan.
         self.outside_wait_seconds = 0.0
         # As NodeConfig.shares_cores.
@@ -179,7 +181,8 @@ class HospitalModel:
         candidates = task.runs if is_finished and task.part_count == 1 else []
         has_exact_values = is_finished and (task.part_count > 1 or task.returns_exact_values)
         exact_values = b"%3d" % task.part_index if has_exact_values else b""
-        wall_seconds = cpu_seconds * slowdown
+        stall_seconds = 0.0 if task.exact_parts else self.draw_stall_seconds()
+        wall_seconds = cpu_seconds * slowdown + stall_seconds
         counted_seconds = cpu_seconds if self.shares_cores else wall_seconds
         wait_seconds = wall_seconds - counted_seconds + self.outside_wait_seconds
         times = counted_seconds, wall_seconds, wait_seconds
@@ -194,5 +197,5 @@ class HospitalModel:
             outcome, cpu_seconds = tasks.ExecutionError("the plan may need more memory"), 0.0
         elif any(run.is_invalid for run in task.runs):
             outcome, cpu_seconds = tasks.ExecutionError("the run is invalid"), 0.0
-        time += cpu_seconds * slowdown
+        time += cpu_seconds * slowdown + stall_seconds
         self._schedule(time, self.scheduler.finish_attempt, attempt, outcome, time)

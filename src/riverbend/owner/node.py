@@ -21,6 +21,9 @@ from riverbend.owner.compute.approved_code import ApprovedCode
 from riverbend.owner.compute.arrays.cache import ArrayCache
 from riverbend.owner.compute.driver import ComputeDriver
 from riverbend.owner.compute.memory_shares import choose_worker_count
+from riverbend.owner.compute.rounds.api import RoundApi
+from riverbend.owner.compute.rounds.calls import ExecuteRound
+from riverbend.owner.compute.rounds.gate import RoundGate
 from riverbend.owner.compute.supervisor import WorkerSupervisor
 from riverbend.owner.compute.tasks import FetchSnapshots, ProbeHub
 from riverbend.owner.dataset_api import DatasetApi
@@ -77,13 +80,18 @@ class OwnerNode(Node):
         default_count = choose_worker_count(read_memory_bytes(), count_cores())
         self._arrays = ArrayCache(config, self.snapshots)
         worker_count = config.worker_count or default_count
+        if config.scan_rounds:
+            # The noise of a round assumes that no two of its workers share a core.
+            worker_count = min(worker_count, count_cores())
         self.workers = WorkerSupervisor(self._template, code, self._arrays, worker_count)
         witness = Witness(Path(config.witness_directory), f"{config.group}:sent", config.name)
         self.debit_queue = DebitQueue(self.state, self.replica, Sender(witness))
         defer_command = self.debit_queue.defer_command
-        self.compute = ComputeDriver(
-            self.state, defer_command, code, self.workers, self.peers, self.snapshots
-        )
+        gate = RoundGate(self.workers)
+        fields = self.state, defer_command, code, self.workers, self.peers, self.snapshots
+        self.compute = ComputeDriver(*fields, gate if config.scan_rounds else None)
+        round_api = RoundApi(gate, self.workers, self.snapshots, self.replica.read_barrier)
+        self.service.register(ExecuteRound, ["owner"], round_api.execute_round)
         self.hub = GroupClient(config.hub_addresses, self.credentials, HUB_GROUP, config.proxy)
         self._failover = HubFailover(self.hub, self.peers, self.replica)
         self.service.register(ProbeHub, ["owner"], self._failover.answer_probe)

@@ -19,6 +19,8 @@ from riverbend.owner.compute.dispatcher import Dispatcher, PlacedStatistic, Stat
 from riverbend.owner.compute.jobs import Work, WorkerId
 from riverbend.owner.compute.memory_shares import describe_shortage
 from riverbend.owner.compute.padded_dispatcher import PaddedDispatcher
+from riverbend.owner.compute.rounds.dispatcher import RoundDispatcher
+from riverbend.owner.compute.rounds.gate import RoundGate
 from riverbend.owner.compute.supervisor import WorkerSupervisor
 from riverbend.owner.peers import Peers
 from riverbend.owner.snapshots import SnapshotStore
@@ -63,9 +65,12 @@ class ComputeDriver:
         workers: WorkerSupervisor,
         peers: Peers,
         snapshots: SnapshotStore,
+        gate: RoundGate | None = None,
     ) -> None:
-        self._dispatcher: Dispatcher[Any] = PaddedDispatcher(
-            state, defer_command, workers, peers, self._release_work, self._discard_replica
+        """With a gate, scans are scheduled in rounds."""
+        fields = state, defer_command, workers, peers, self._release_work, self._discard_replica
+        self._dispatcher: Dispatcher[Any] = (
+            RoundDispatcher(*fields, gate) if gate else PaddedDispatcher(*fields)
         )
         self._state = state
         self._workers = workers

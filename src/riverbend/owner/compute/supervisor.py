@@ -8,6 +8,7 @@ import math
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -98,6 +99,19 @@ class WorkerSupervisor:
             self.on_change()
             _logger.error("a worker exited; starting another")
             await asyncio.sleep(RESTART_DELAY_SECONDS)
+
+    def kill_stopped_worker(self, worker_index: int) -> None:
+        """Replace a worker if a signal or a debugger has stopped it."""
+        if process := self._processes.get(worker_index):
+            path = Path(f"/proc/{self._template.get_process_id(process.connection)}/stat")
+            with contextlib.suppress(OSError):
+                if path.read_text().rpartition(")")[2].split()[0] in "Tt":
+                    _logger.error("killing a stopped worker")
+                    self._template.kill_child(process.connection)
+
+    def check_task(self, task: tasks.Task) -> None:
+        """Raise what call_worker would for a task that this replica's ledger does not authorize."""
+        self._code.authorize_task(task)
 
     def call_worker(self, worker_index: int, task: tasks.Task) -> "asyncio.Future[bytes]":
         """Authorize task, and return its encoded reply. A lost worker gives UnavailableError."""

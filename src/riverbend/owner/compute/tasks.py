@@ -148,6 +148,8 @@ class ComputePartials(Call[Computed], frozen=True):
     # The keys of PlanLimits.array_groups, which the node loads before the scan.
     array_groups: tuple[Count, ...] = ()
     publication_id: str = ""
+    # Whether the reply has exact values in place of candidates even with one part.
+    omits_candidates: bool = False
 
     def __post_init__(self) -> None:
         if self.part_index >= self.part_count:

@@ -225,9 +225,10 @@ class _Worker:
             # The interrupt may have left one of the statistic's lookup tables incomplete.
             plans.discard_statistic(code)
             return tasks.Computed([], b"", *fields)
-        is_returned = task.part_count > 1 or task.returns_exact_values
+        omits_candidates = task.part_count > 1 or task.omits_candidates
+        is_returned = omits_candidates or task.returns_exact_values
         exact_part = np.concatenate(exact_values).tobytes() if is_returned else b""
-        if task.part_count > 1:
+        if omits_candidates:
             return tasks.Computed([], exact_part, *fields)
         engine_version = combine_engine_versions(task.part_versions)
         candidates = []

@@ -1,0 +1,61 @@
+"""The call with which a leader has one node execute a round."""
+
+from typing import Annotated
+
+import msgspec
+
+from riverbend.owner.compute import tasks
+from riverbend.owner.state.commands import Candidate
+from riverbend.protocol.calls import Call
+from riverbend.protocol.encoding import Count
+
+_Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e7)]
+
+
+class Scan(msgspec.Struct, frozen=True, array_like=True):
+    """Consecutive parts of a batch from task.part_index, one for each worker index."""
+
+    task: tasks.ComputePartials
+    worker_indexes: Annotated[list[Count], msgspec.Meta(min_length=1)]
+    # At level 0. Its noise has the level of the round's overrun.
+    cpu_noise_scale: _Seconds
+
+    def __post_init__(self) -> None:
+        if (end_index := self.task.part_index + len(self.worker_indexes)) > self.task.part_count:
+            raise ValueError(f"a scan ends at part {end_index} of {self.task.part_count}")
+
+
+class ScanResult(msgspec.Struct, frozen=True, array_like=True):
+    """A scan of all parts has candidates, and any other exact_parts.
+
+    One that failed, or that may have been interrupted by its noised times, has neither.
+    """
+
+    candidates: list[Candidate] = []
+    exact_parts: list[bytes] = []
+    part_versions: list[bytes] = []
+    # The noised CPU time of its parts together, or 0 unless the round has overrun.
+    cpu_seconds: _Seconds = 0.0
+    # The result of encode_error.
+    error: bytes = b""
+
+    def has_values(self) -> bool:
+        """Tell whether the scan counts."""
+        return bool(self.candidates or self.exact_parts)
+
+
+class RoundResult(msgspec.Struct, frozen=True, array_like=True):
+    """seconds and overrun_level are the result of draw_overrun for the round's duration."""
+
+    seconds: _Seconds
+    overrun_level: Count | None
+    scans: list[ScanResult]
+
+
+class ExecuteRound(Call[RoundResult], frozen=True):
+    """Each worker executes its parts in the order of scans."""
+
+    scans: Annotated[list[Scan], msgspec.Meta(min_length=1)]
+    noise_scale: _Seconds
+    # By level, the time past which a draw is an overrun. The first is the padded duration.
+    thresholds: Annotated[list[_Seconds], msgspec.Meta(min_length=1, max_length=16)]

@@ -1,0 +1,159 @@
+"""Connects the RoundScheduler to the event loop, to every replica's gate, and to the log."""
+
+import asyncio
+import calendar
+import functools
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from riverbend.node.base import get_unix_milliseconds
+from riverbend.owner.compute import tasks
+from riverbend.owner.compute.arrays.cache import LOAD_SECONDS_PER_BYTE
+from riverbend.owner.compute.dispatcher import Dispatcher, StatisticKey, read_outcome
+from riverbend.owner.compute.jobs import Work, WorkerId
+from riverbend.owner.compute.padding.evidence import MAX_POOL_EVIDENCE
+from riverbend.owner.compute.rounds import evidence
+from riverbend.owner.compute.rounds.calls import RoundResult
+from riverbend.owner.compute.rounds.costs import ScanCost
+from riverbend.owner.compute.rounds.gate import RoundGate
+from riverbend.owner.compute.rounds.queue import Round, Statistic
+from riverbend.owner.compute.rounds.scheduler import RoundScheduler
+from riverbend.owner.compute.rounds.selection import estimate_delay_seconds
+from riverbend.owner.compute.rounds.side_tasks import SideAttempt
+from riverbend.protocol.encoding import encode
+from riverbend.storage.array_groups import count_nominal_bytes
+from riverbend.system.errors import RiverbendError, UnavailableError
+from riverbend.system.tracing import record_step
+
+_DAY_SECONDS = 86_400
+
+
+@dataclass
+class RoundDispatcher(Dispatcher[Statistic]):
+    """Sends one message for each round."""
+
+    _gate: RoundGate
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        self._scheduler = RoundScheduler()
+        # By year, dataset and name.
+        self._accounts: dict[tuple[int, str, str], evidence.EvidenceAccount] = {}
+
+    def set_workers(
+        self, workers: Mapping[WorkerId, frozenset[str]], memory_shares: Mapping[str, Sequence[int]]
+    ) -> None:
+        """See Dispatcher."""
+        self._scheduler.set_workers(workers, memory_shares)
+        self._timer.schedule_soon()
+
+    def create_statistic(self, key: StatisticKey, limits: tasks.PlanLimits) -> Statistic:
+        """See Dispatcher."""
+        name = evidence.choose_account_name(limits.patient_seconds)
+        if (account_key := (key.year, key.dataset, name)) not in self._accounts:
+            self._accounts[account_key] = self._read_account(*account_key)
+        byte_count = limits.segment_count * count_nominal_bytes(limits.array_groups.values())
+        return Statistic(
+            limits,
+            self._accounts[account_key],
+            ScanCost.create_prior(limits.segment_count),
+            byte_count * LOAD_SECONDS_PER_BYTE,
+            # A replaced snapshot gets no placement, so its rounds load one segment each.
+            min_part_count=max(limits.segment_count, 1),
+        )
+
+    def _read_account(self, year: int, dataset: str, name: str) -> evidence.EvidenceAccount:
+        start_time = calendar.timegm((year, 1, 1, 0, 0, 0))
+        # What padding has spent in this year is missing from the rounds' limits.
+        pools = (self._read_evidence(year, dataset, f"{pool}/") for pool in MAX_POOL_EVIDENCE)
+        return evidence.create_account(
+            name,
+            lambda: (get_unix_milliseconds() / 1000 - start_time) / _DAY_SECONDS,
+            functools.partial(self._store_evidence, year, dataset, name),
+            self._read_evidence(year, dataset, name),
+            1 - sum(pools) / sum(MAX_POOL_EVIDENCE.values()),
+        )
+
+    def clear_accounts(self) -> None:
+        """See Dispatcher."""
+        self._accounts.clear()
+
+    def add_work(self, work: Work, statistic: Statistic | None) -> None:
+        """See Dispatcher."""
+        self._scheduler.add_work(work, statistic)
+        # Runs that arrive together are all queued before the first starts, so they share a round.
+        self._timer.schedule_soon()
+
+    def cancel_work(self, work: Work) -> None:
+        """See Dispatcher."""
+        work.has_ended = True
+        self._timer.schedule_soon()
+
+    def get_queue_age_seconds(self) -> float:
+        """See Dispatcher."""
+        return self._scheduler.get_queue_age_seconds(self._loop.time())
+
+    def measure_queue(self) -> tuple[int, float]:
+        """See Dispatcher."""
+        return self._scheduler.measure_queue()
+
+    def estimate_run_seconds(self, statistic: Statistic) -> float:
+        """See Dispatcher."""
+        worker_count = self._scheduler.queue.count_workers()
+        return estimate_delay_seconds(statistic) + statistic.cost.seconds / worker_count
+
+    def get_stall_seconds(self) -> float:
+        """See Dispatcher."""
+        return self._scheduler.get_stall_seconds(self._loop.time())
+
+    def drain_long_works(self) -> list[Work]:
+        """See Dispatcher."""
+        self._scheduler.queue.is_draining = True
+        return self._scheduler.list_long_works()
+
+    def _advance_scheduler(self) -> None:
+        for effect in self._scheduler.advance(self._loop.time()):
+            if isinstance(effect, Round):
+                self._start_round(effect)
+            elif isinstance(effect, SideAttempt):
+                reply = self._send_task(effect.worker, effect.task)
+                reply.add_done_callback(functools.partial(self._finish_attempt, effect))
+            else:
+                self._on_release(*effect)
+        self._schedule_wakeup(self._scheduler.queue.wake_time)
+
+    def _start_round(self, started: Round) -> None:
+        record_step("started", (work.run_id for work in started.list_works()))
+        if not (name := started.replica.name):
+            result = self._gate.start_round(started.call)
+            result.add_done_callback(functools.partial(self._finish_local_round, started))
+            return
+        try:
+            reply = self._peers.send_call(name, encode(started.call))
+        except RiverbendError as error:
+            self._loop.call_soon(self._finish_round, started, error)
+        else:
+            reply.add_done_callback(
+                lambda _: self._finish_round(
+                    started, read_outcome(started.call.decode_reply, reply)
+                )
+            )
+
+    def _finish_local_round(self, ended: Round, result: "asyncio.Future[RoundResult]") -> None:
+        is_lost = result.cancelled()
+        self._finish_round(ended, UnavailableError("cancelled") if is_lost else result.result())
+
+    def _finish_round(self, ended: Round, outcome: object) -> None:
+        record_step("scanned", (work.run_id for work in ended.list_works()))
+        self._scheduler.finish_round(ended, outcome, self._loop.time())
+        self._follow_outcome(ended.replica.name, outcome)
+
+    def _finish_attempt(self, attempt: SideAttempt, reply: "asyncio.Future[bytes]") -> None:
+        outcome = read_outcome(attempt.task.decode_reply, reply)
+        self._scheduler.finish_attempt(attempt, outcome, self._loop.time())
+        self._follow_outcome(attempt.worker.replica, outcome)
+
+    def _follow_outcome(self, replica: str, outcome: object) -> None:
+        if isinstance(outcome, UnavailableError):
+            self._on_loss(replica)
+        self._timer.schedule_soon()

@@ -1,0 +1,175 @@
+"""Executes rounds on a node's workers, and lets nothing about one leave before its noised end.
+
+A node executes one round at a time, so one draw covers all scans that share its cores and caches.
+"""
+
+import asyncio
+import random
+import time
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from riverbend.owner.compute import tasks
+from riverbend.owner.compute.rounds.calls import ExecuteRound, RoundResult, Scan, ScanResult
+from riverbend.owner.compute.rounds.noise import LEVEL_FACTOR, add_noise, draw_overrun
+from riverbend.owner.compute.supervisor import WorkerSupervisor
+from riverbend.system.errors import RiverbendError, UnavailableError
+from riverbend.system.futures import discard_outcome
+from riverbend.system.tracing import record_step
+from riverbend.transport.rpc import encode_error
+
+# A worker's CPU timer counts clock ticks, and so can fire this much before its limit.
+_CPU_TIMER_SLACK_SECONDS = 0.02
+# A round's workers are checked at this interval, and a stopped one is replaced.
+_STOP_CHECK_SECONDS = 0.1
+
+# A worker's reply or error.
+PartOutcome = tasks.Computed | RiverbendError
+
+
+def draw_result(
+    call: ExecuteRound,
+    elapsed_seconds: float,
+    outcomes: Sequence[Sequence[PartOutcome]],
+    generator: random.Random,
+) -> RoundResult:
+    """Return all that may be known of a round, given the outcome of each scan's parts."""
+    seconds, level = draw_overrun(elapsed_seconds, call.noise_scale, call.thresholds, generator)
+    results = []
+    for scan, parts in zip(call.scans, outcomes, strict=True):
+        if error := next((item for item in parts if isinstance(item, RiverbendError)), None):
+            results.append(ScanResult(error=encode_error(error)))
+            continue
+        replies = [item for item in parts if isinstance(item, tasks.Computed)]
+        cpu_seconds = 0.0
+        if level is not None:
+            noise_scale = scan.cpu_noise_scale * LEVEL_FACTOR**level
+            cpu_seconds = add_noise(sum(map(_get_cpu_seconds, replies)), noise_scale, generator)
+        # Noise is positive, so this holds for every scan that a worker has interrupted.
+        may_be_interrupted = seconds >= scan.task.timeout_seconds or (
+            min(seconds, cpu_seconds) >= scan.task.max_cpu_seconds - _CPU_TIMER_SLACK_SECONDS
+        )
+        if may_be_interrupted or not all(item.exact_values for item in replies):
+            replies = []
+        values = [item.exact_values for item in replies], [item.engine_version for item in replies]
+        results.append(ScanResult([], *values, cpu_seconds))
+    return RoundResult(seconds, level, results)
+
+
+def _get_cpu_seconds(reply: tasks.Computed) -> float:
+    return reply.counted_seconds if reply.cpu_seconds is None else reply.cpu_seconds
+
+
+async def sleep_until(end_time: float) -> None:
+    """Return at end_time on the monotonic clock.
+
+    The event loop would sleep whole milliseconds from its last event, which is the last worker's
+    reply. The time of its wakeup would then show the fraction of a millisecond of that reply.
+    """
+    await asyncio.to_thread(lambda: time.sleep(max(end_time - time.monotonic(), 0)))
+
+
+class RoundGate:
+    """Every replica has one."""
+
+    def __init__(self, supervisor: WorkerSupervisor) -> None:
+        self._supervisor = supervisor
+        self._generator = random.SystemRandom()
+        # A new leader's round may arrive during one of the previous leader.
+        self._lock = asyncio.Lock()
+
+    def start_round(self, call: ExecuteRound) -> "asyncio.Future[RoundResult]":
+        """Return the future of a round's result. Cancelling it does not free the node earlier."""
+        task = asyncio.create_task(self._execute_round(call))
+        task.add_done_callback(discard_outcome)
+        return asyncio.shield(task)
+
+    async def _execute_round(self, call: ExecuteRound) -> RoundResult:
+        async with self._lock:
+            start_time = time.monotonic()
+            # Sealing follows the release time, since an interrupted scan would omit it.
+            outcomes = await self._run_tasks([_list_parts(scan) for scan in call.scans])
+            result = draw_result(call, time.monotonic() - start_time, outcomes, self._generator)
+            _trace_scans(outcomes, start_time, result.seconds)
+            await sleep_until(start_time + result.seconds)
+            return replace(result, scans=await self._seal_scans(call.scans, result.scans))
+
+    async def _seal_scans(self, scans: list[Scan], results: list[ScanResult]) -> list[ScanResult]:
+        """Replace the exact values of each scan of all parts with its candidates."""
+        groups: dict[int, list[tuple[int, tasks.ComputePartials]]] = {}
+        for index, (scan, result) in enumerate(zip(scans, results, strict=True)):
+            if len(result.exact_parts) == scan.task.part_count:
+                task = build_sealing_task(scan.task, result.exact_parts, result.part_versions)
+                groups[index] = [(scan.worker_indexes[0], task)]
+        for index, [item] in zip(groups, await self._run_tasks([*groups.values()]), strict=True):
+            cpu_seconds = results[index].cpu_seconds
+            if isinstance(item, RiverbendError):
+                results[index] = ScanResult(cpu_seconds=cpu_seconds, error=encode_error(item))
+            else:
+                results[index] = ScanResult(item.candidates, cpu_seconds=cpu_seconds)
+        return results
+
+    async def _run_tasks(
+        self, groups: list[list[tuple[int, tasks.ComputePartials]]]
+    ) -> list[list[PartOutcome]]:
+        """Send each task to its worker index at once, and return the outcomes in equal groups."""
+        worker_indexes: dict[asyncio.Future[bytes], int] = {}
+        replies = []
+        for group in groups:
+            replies.append([self._call_worker(*item) for item in group])
+            worker_indexes.update(zip(replies[-1], (index for index, _ in group), strict=True))
+        pending = set(worker_indexes)
+        while pending:
+            _, pending = await asyncio.wait(pending, timeout=_STOP_CHECK_SECONDS)
+            for index in {worker_indexes[reply] for reply in pending}:
+                self._supervisor.kill_stopped_worker(index)
+        return [
+            [_read_part(task, reply) for (_, task), reply in zip(group, items, strict=True)]
+            for group, items in zip(groups, replies, strict=True)
+        ]
+
+    def _call_worker(self, index: int, task: tasks.ComputePartials) -> "asyncio.Future[bytes]":
+        try:
+            return self._supervisor.call_worker(index, task)
+        except RiverbendError as error:
+            reply: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
+            reply.set_exception(error)
+            return reply
+
+
+def build_sealing_task(
+    task: tasks.ComputePartials, exact_parts: list[bytes], part_versions: list[bytes]
+) -> tasks.ComputePartials:
+    """Return the task that adds all parts of task's runs, and noises and seals the sums."""
+    return replace(
+        task, part_index=0, part_count=1, exact_parts=exact_parts, part_versions=part_versions
+    )
+
+
+def _list_parts(scan: Scan) -> list[tuple[int, tasks.ComputePartials]]:
+    return [
+        (worker_index, replace(scan.task, part_index=part_index, omits_candidates=True))
+        for part_index, worker_index in enumerate(scan.worker_indexes, scan.task.part_index)
+    ]
+
+
+def _read_part(task: tasks.ComputePartials, reply: "asyncio.Future[bytes]") -> PartOutcome:
+    try:
+        return task.decode_reply(reply.result())
+    except (tasks.DamagedSnapshotError, asyncio.CancelledError) as error:
+        return UnavailableError(str(error))
+    except RiverbendError as error:
+        return error
+
+
+def _trace_scans(outcomes: list[list[PartOutcome]], start_time: float, seconds: float) -> None:
+    replies = [item for parts in outcomes for item in parts if isinstance(item, tasks.Computed)]
+    record_step(
+        "scanned",
+        (),
+        cpu_seconds=sum(map(_get_cpu_seconds, replies)),
+        scan_seconds=sum(item.wall_seconds for item in replies),
+        elapsed_seconds=time.monotonic() - start_time,
+        round_seconds=seconds,
+    )

@@ -1,0 +1,255 @@
+"""Assigns a round's parts to workers, and sets its noise.
+
+The assignment is fixed before the round starts. A patient changes each part's time by at most its
+runs' patient_seconds, so she changes the round's by at most the largest sum of those on one worker:
+the sensitivity. A worker that took the next part when it became free would lose that bound.
+"""
+
+import heapq
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from riverbend.owner.compute.jobs import WorkerId
+from riverbend.owner.compute.rounds.calls import ExecuteRound, Scan
+from riverbend.owner.compute.rounds.costs import weigh_runs
+from riverbend.owner.compute.rounds.evidence import Stake
+from riverbend.owner.compute.rounds.noise import LEVEL_FACTOR, MEAN_SCALE_COUNT, compute_noise_scale
+from riverbend.owner.compute.rounds.queue import Batch, Replica, Round, Statistic
+from riverbend.owner.compute.tasks import ComputePartials
+
+# The time of a part outside its scan, and the least that its scan should take.
+PART_OVERHEAD_SECONDS, _MIN_PART_SECONDS = 0.001, 0.002
+# A padded duration is this many times the estimate, plus the margin.
+_PADDING_FACTOR = 1.05
+# The noise scale is at least this share of the estimate, whose error grows with it.
+_MIN_SCALE_SHARE = 0.02
+# Each level's margin has this many more of its scales than the one below, and at most this scale.
+_LEVEL_MARGIN_SCALE_COUNT, _MAX_LEVEL_SCALE_SECONDS = 0.7, 0.5
+# A replica's slowdown lengthens padded durations only beyond this, since stalls alone cause that.
+_IGNORED_SLOWDOWN = 1.5
+# The share of a stake that pays for the scans' CPU times: usually, and if an estimate needs them.
+_CPU_SHARE, _MEASURING_CPU_SHARE = 1 / 8, 1 / 2
+# A round measures its statistics only if that delays it by at most this many times its estimate.
+_MAX_MEASURING_DELAY_FACTOR = 3
+# A scan is interrupted this long after its padded duration, plus this many times its estimate, plus
+# this many scales of noise, which noise alone exceeds once in 200,000 draws.
+_CPU_LIMIT_SECONDS, _CPU_LIMIT_FACTOR, _CPU_LIMIT_SCALE_COUNT = 0.5, 4, 16
+# A round is hedged this long, and this many scales, after twice its expected time. A plan that is
+# new to a worker adds the last value.
+_HEDGE_SECONDS, _HEDGE_SCALE_COUNT, _PLANNING_SECONDS = 0.04, 2, 0.5
+# The most that a task can state.
+_MAX_TASK_SECONDS = 1e7
+
+
+class Quote(NamedTuple):
+    """The noise of a round that started now."""
+
+    stake: Stake
+    noise_scale: float
+    # The padded duration and the part of it that is the margin. Both are 0 if it is not padded.
+    min_seconds: float
+    margin_seconds: float
+    # The part of the stake that remains for CPU times.
+    cpu_evidence: float
+    expected_seconds: float
+
+    def list_thresholds(self) -> list[float]:
+        """Return ExecuteRound.thresholds."""
+        seconds, thresholds = self.min_seconds - self.margin_seconds, [self.min_seconds]
+        for level in range(1, self.stake.level_count):
+            if (scale := self.noise_scale * LEVEL_FACTOR**level) <= _MAX_LEVEL_SCALE_SECONDS:
+                count = self.stake.margin_scale_count + _LEVEL_MARGIN_SCALE_COUNT * level
+                thresholds.append(seconds + count * scale)
+        return thresholds
+
+
+def quote_round(
+    statistic: Statistic,
+    run_count: int,
+    sensitivity_seconds: float,
+    load_seconds: float,
+    is_measuring: bool = False,
+) -> Quote:
+    """Return the noise for run_count distinct runs, whose busiest worker needs load_seconds."""
+    max_evidence = (sensitivity_seconds / (_MIN_SCALE_SHARE * load_seconds)) ** 2
+    fields = statistic.limits.patient_seconds, max_evidence, is_measuring
+    stake = statistic.account.quote_stake(run_count, *fields)
+    cpu_evidence = stake.evidence * (_MEASURING_CPU_SHARE if is_measuring else _CPU_SHARE)
+    scale = compute_noise_scale(sensitivity_seconds, stake.evidence - cpu_evidence)
+    margin_seconds = stake.margin_scale_count * scale
+    min_seconds = _PADDING_FACTOR * load_seconds + margin_seconds if margin_seconds else 0.0
+    expected_seconds = max(min_seconds, load_seconds + MEAN_SCALE_COUNT * scale)
+    return Quote(stake, scale, min_seconds, margin_seconds, cpu_evidence, expected_seconds)
+
+
+@dataclass(slots=True)
+class ScanRequest:
+    """A batch in the next round. A batch with parts already has its part indexes."""
+
+    batch: Batch
+    # The workers that may scan it, and the most parts that it may have.
+    worker_indexes: list[int]
+    max_part_count: int
+    # A new batch is scanned in this many rounds, of which this one has that index.
+    round_count: int = 1
+    round_index: int = 0
+    part_indexes: range = range(0)
+
+    def estimate_seconds(self) -> float:
+        """Return the CPU time of its parts together. An uncertain estimate counts for more."""
+        batch, cost = self.batch, self.batch.statistic.cost
+        share = len(self.part_indexes) / batch.part_count if batch.part_count else 0.0
+        seconds = (cost.seconds + math.sqrt(cost.variance) / 2) * weigh_runs(batch.run_count)
+        return seconds * (share or 1 / self.round_count)
+
+    def get_patient_seconds(self) -> float:
+        """Return the most by which one patient changes any one of its parts, or their sum."""
+        return self.batch.run_count * self.batch.statistic.limits.patient_seconds
+
+
+class _Assignment(NamedTuple):
+    # The worker of each part, for each request.
+    worker_indexes: list[list[int]]
+    load_seconds: float
+    sensitivity_seconds: float
+
+
+def _split_requests(
+    requests: Sequence[ScanRequest], durations: list[float], max_total: int, min_seconds: float
+) -> list[int]:
+    """Return each request's part count, from splitting the longest part up to max_total parts."""
+    counts = [len(item.part_indexes) or 1 for item in requests]
+    heap = [(-durations[i], i) for i, item in enumerate(requests) if not item.part_indexes]
+    heapq.heapify(heap)
+    spare_count = max_total - sum(counts)
+    while heap and spare_count > 0 and -heap[0][0] > min_seconds:
+        _, index = heapq.heappop(heap)
+        if counts[index] < requests[index].max_part_count:
+            counts[index], spare_count = counts[index] + 1, spare_count - 1
+            heapq.heappush(heap, (-durations[index] / counts[index], index))
+    return counts
+
+
+def _assign_parts(
+    requests: Sequence[ScanRequest], durations: list[float], counts: list[int], delay_ratio: float
+) -> _Assignment:
+    """Give the longest parts first to the workers with the least load and sensitivity.
+
+    A worker gets at most one part of a statistic. After an interrupt it would plan the statistic
+    again for a second, which would lengthen the round by far more than patient_seconds.
+    """
+    loads: dict[int, float] = {index: 0.0 for item in requests for index in item.worker_indexes}
+    shifts, costs = loads.copy(), loads.copy()
+    used_indexes: dict[Statistic, set[int]] = {}
+    assigned: list[list[int]] = [[] for _ in requests]
+    for index in sorted(range(len(requests)), key=lambda i: -durations[i] / counts[i]):
+        request = requests[index]
+        used = used_indexes.setdefault(request.batch.statistic, set())
+        unused = [item for item in request.worker_indexes if item not in used]
+        assigned[index] = sorted(unused, key=costs.__getitem__)[: counts[index]]
+        assert len(assigned[index]) == counts[index], "a statistic has more parts than workers"
+        used.update(assigned[index])
+        for worker in assigned[index]:
+            loads[worker] += durations[index] / counts[index] + PART_OVERHEAD_SECONDS
+            shifts[worker] += request.get_patient_seconds()
+            costs[worker] = loads[worker] + delay_ratio * shifts[worker]
+    return _Assignment(assigned, max(loads.values()), max(shifts.values()))
+
+
+def _choose_assignment(requests: Sequence[ScanRequest], run_count: int) -> _Assignment:
+    """More parts balance the workers, and fewer need less noise. Return the fastest of a few."""
+    durations = [item.estimate_seconds() for item in requests]
+    worker_count = max(len(item.worker_indexes) for item in requests)
+    mean_seconds = sum(durations) / worker_count
+    shift = max(item.get_patient_seconds() for item in requests)
+    quote = quote_round(requests[0].batch.statistic, run_count, shift, PART_OVERHEAD_SECONDS)
+    delay_ratio = quote.expected_seconds / shift
+    min_seconds = max(2 * _MIN_PART_SECONDS, mean_seconds / 3)
+    depth = math.ceil(len(requests) / worker_count)
+    candidates = {
+        tuple(_split_requests(requests, durations, item * worker_count, min_seconds))
+        for item in {depth, depth + 1, 2 * depth + 1}
+    }
+    assignments = (
+        _assign_parts(requests, durations, [*c], delay_ratio) for c in sorted(candidates)
+    )
+    return min(assignments, key=lambda a: a.load_seconds + delay_ratio * a.sensitivity_seconds)
+
+
+def build_round(
+    requests: Sequence[ScanRequest], replica: Replica, now: float, min_slowdown: float
+) -> Round:
+    """Return the round, and give each new batch its parts. Its stake is not yet open.
+
+    min_slowdown is that of the fastest replica, by which the round counts as overdue.
+    """
+    run_count = sum(item.batch.run_count for item in requests)
+    assigned, load_seconds, sensitivity_seconds = _choose_assignment(requests, run_count)
+    needs_planning = False
+    for request, worker_indexes in zip(requests, assigned, strict=True):
+        batch, count = request.batch, len(worker_indexes)
+        if not batch.part_count:
+            batch.part_count, batch.scan_part_count = request.round_count * count, count
+            batch.pending_parts = set(range(batch.part_count))
+            request.part_indexes = range(request.round_index * count, batch.part_count)[:count]
+        batch.pending_parts.difference_update(request.part_indexes)
+        workers = {WorkerId(replica.name, index) for index in worker_indexes}
+        needs_planning |= not workers <= batch.statistic.used_workers
+    statistics = [item.batch.statistic for item in requests]
+    streamed = [item for item in statistics if item.min_part_count > 1]
+    other_seconds = max((s.load_seconds / s.limits.segment_count for s in streamed), default=0.0)
+    seconds = load_seconds * max(replica.slowdown / _IGNORED_SLOWDOWN, 1) + other_seconds
+    quote = quote_round(statistics[0], run_count, sensitivity_seconds, seconds)
+    if any(item.cost.needs_measurement() for item in statistics):
+        measuring = quote_round(statistics[0], run_count, sensitivity_seconds, seconds, True)
+        # A lower estimate could save at most seconds.
+        if measuring.expected_seconds - seconds < _MAX_MEASURING_DELAY_FACTOR * seconds:
+            quote = measuring
+    # Another scan of the round can slow this one for as long as the patient prolongs the other.
+    shared_seconds = sensitivity_seconds * (len(requests) > 1)
+    scans = []
+    for request, worker_indexes in zip(requests, assigned, strict=True):
+        shift = request.get_patient_seconds() + shared_seconds
+        scale = compute_noise_scale(shift, quote.cpu_evidence / len(requests))
+        scans.append(Scan(_build_task(request, quote, scale, now), worker_indexes, scale))
+    failures = requests[0].batch.failures
+    compilation_seconds = failures.compilation_seconds * failures.has_slow_compilation()
+    expected_seconds = quote.expected_seconds + compilation_seconds
+    hedge_seconds = expected_seconds + 2 * load_seconds * min_slowdown - seconds + other_seconds
+    hedge_seconds += _HEDGE_SECONDS + _HEDGE_SCALE_COUNT * quote.noise_scale + other_seconds
+    hedge_seconds += 3 * quote.noise_scale * (not quote.min_seconds)
+    is_predictable = not needs_planning and all(item.cost.scan_count for item in statistics)
+    return Round(
+        replica,
+        ExecuteRound(scans, quote.noise_scale, quote.list_thresholds()),
+        [item.batch for item in requests],
+        quote.stake,
+        {index for indexes in assigned for index in indexes},
+        now,
+        load_seconds,
+        expected_seconds,
+        is_predictable and not streamed,
+        now + hedge_seconds + _PLANNING_SECONDS * (not is_predictable),
+    )
+
+
+def _build_task(
+    request: ScanRequest, quote: Quote, cpu_noise_scale: float, now: float
+) -> ComputePartials:
+    batch = request.batch
+    max_cpu_seconds = _CPU_LIMIT_SECONDS + _CPU_LIMIT_FACTOR * request.estimate_seconds()
+    max_scale = cpu_noise_scale * LEVEL_FACTOR ** (len(quote.list_thresholds()) - 1)
+    max_cpu_seconds += quote.min_seconds + _CPU_LIMIT_SCALE_COUNT * max_scale
+    timeout_seconds = max(work.deadline for work in batch.works) - now
+    return replace(
+        batch.build_task(),
+        part_index=request.part_indexes.start,
+        part_count=batch.part_count,
+        max_cpu_seconds=min(max_cpu_seconds, _MAX_TASK_SECONDS),
+        timeout_seconds=min(max(timeout_seconds, 0.0), _MAX_TASK_SECONDS),
+        max_compilation_seconds=batch.failures.compilation_seconds,
+    )

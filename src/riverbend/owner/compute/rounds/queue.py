@@ -1,0 +1,229 @@
+"""The leader's state: replicas, statistics, running rounds, and the queue in fair-share order."""
+
+import math
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from riverbend.owner.compute import tasks
+from riverbend.owner.compute.arrays.placement import Placement
+from riverbend.owner.compute.jobs import Release, Work, WorkerId
+from riverbend.owner.compute.rounds.calls import ExecuteRound
+from riverbend.owner.compute.rounds.costs import ScanCost, weigh_runs
+from riverbend.owner.compute.rounds.evidence import EvidenceAccount, PrepaidAccount, Stake
+from riverbend.owner.compute.rounds.failures import Failures
+
+# A researcher's runs start in arrival order while she uses less than this share of the workers.
+_FAIR_SHARE = 3 / 4
+
+
+@dataclass(slots=True, eq=False)
+class Statistic:
+    """What the scheduler knows of one statistic. All of it is public or noised."""
+
+    limits: tasks.PlanLimits
+    account: EvidenceAccount
+    cost: ScanCost
+    # The padded time of loading all its arrays.
+    load_seconds: float = 0.0
+    # Set while the replicas divide the snapshot's segments among them.
+    placement: Placement | None = None
+    # Above 1 while scans have to load their arrays.
+    min_part_count: int = 1
+    # Counts the scans that may have been interrupted. Every worker then rebuilds its lookup
+    # tables, so that a rebuild does not reveal an interrupt.
+    plan_generation: int = 0
+    # The workers that have scanned it, and so have its plan.
+    used_workers: set[WorkerId] = field(default_factory=set)
+
+    @property
+    def is_wide(self) -> bool:
+        """Whether one patient can add so much time that its rounds are mostly padding."""
+        return not isinstance(self.account, PrepaidAccount)
+
+
+@dataclass(slots=True, eq=False)
+class Batch:
+    """A run is queued as a batch of its own. Its first round adds other runs and sets the rest."""
+
+    works: list[Work]
+    statistic: Statistic
+    # Its position in the queue: its arrival, or the time at which a part became overdue.
+    queue_time: float
+    # False after an error, of which one run may be the cause.
+    accepts_runs: bool = True
+    failures: Failures = field(default_factory=Failures)
+    # The number of distinct parameters among its runs.
+    run_count: int = 1
+    # Its parts, and the most that one round takes. Both are 0 until its first round.
+    part_count: int = 0
+    scan_part_count: int = 0
+    # The indexes of the parts that need a round.
+    pending_parts: set[int] = field(default_factory=set)
+    # By the index of each finished part, its exact values and their engine's version.
+    exact_parts: dict[int, tuple[bytes, bytes]] = field(default_factory=dict)
+
+    def is_needed(self) -> bool:
+        """Tell whether any caller still waits for the batch."""
+        return not all(work.has_ended for work in self.works)
+
+    def estimate_seconds(self) -> float:
+        """Return the CPU time of all its parts."""
+        return self.statistic.cost.seconds * weigh_runs(self.run_count)
+
+    def build_task(self) -> tasks.ComputePartials:
+        """Return a task with all its runs."""
+        items = [work.task for work in self.works if isinstance(work.task, tasks.ComputePartials)]
+        return replace(
+            items[0],
+            runs=[item.runs[0] for item in items],
+            draw_epsilons=dict(pair for item in items for pair in item.draw_epsilons.items()),
+            plan_generation=self.statistic.plan_generation,
+        )
+
+
+@dataclass(slots=True, eq=False)
+class Round:
+    """An effect: send call to replica, and pass the outcome to RoundScheduler.finish_round."""
+
+    replica: "Replica"
+    call: ExecuteRound
+    # The batch of each of call.scans.
+    batches: list[Batch]
+    stake: Stake
+    worker_indexes: set[int]
+    start_time: float
+    # The estimated CPU time of its busiest worker, and the expected time until its reply.
+    load_seconds: float
+    expected_seconds: float
+    # Whether the estimate omits no planning and rests on measurements.
+    is_predictable: bool
+    # When its parts are queued again, or math.inf once they have been.
+    hedge_time: float
+
+    @property
+    def account(self) -> EvidenceAccount:
+        """The account of all its statistics."""
+        return self.batches[0].statistic.account
+
+    def list_works(self) -> list[Work]:
+        """Return its runs."""
+        return [work for batch in self.batches for work in batch.works]
+
+    def get_seconds(self, now: float) -> float:
+        """Return how long it is expected to take, or has taken if that is longer."""
+        return max(self.expected_seconds, now - self.start_time)
+
+
+@dataclass(slots=True, eq=False)
+class Replica:
+    """name is a peer's address, or "" for the leader. A replica that is down has no workers."""
+
+    name: str
+    worker_count: int = 0
+    snapshot_ids: frozenset[str] = frozenset()
+    memory_shares: Sequence[int] = ()
+    round: Round | None = None
+    # The indexes of the workers that have a side task.
+    side_task_workers: set[int] = field(default_factory=set)
+    # Its elapsed time per estimated second, which includes waits for a core.
+    slowdown: float = 1.0
+    # It gets no work before this time, after it has lost some.
+    ready_time: float = -math.inf
+    # Its next round waits for its sealing tasks until this time, so that it has all workers.
+    sealing_time: float = -math.inf
+
+    def can_read(self, work: Work) -> bool:
+        """Tell whether it runs and has the snapshot of work."""
+        has_snapshot = not work.snapshot_id or work.snapshot_id in self.snapshot_ids
+        return has_snapshot and self.worker_count > 0
+
+    def list_workers(self, min_memory_bytes: int = 0) -> list[int]:
+        """Return the indexes of the workers with that much memory."""
+        shares = self.memory_shares
+        return [i for i in range(self.worker_count) if not shares or shares[i] >= min_memory_bytes]
+
+    def list_idle_workers(self, min_memory_bytes: int = 0) -> list[int]:
+        """Return those of list_workers that have neither a side task nor a part."""
+        busy = self.side_task_workers | (self.round.worker_indexes if self.round else set())
+        return [index for index in self.list_workers(min_memory_bytes) if index not in busy]
+
+
+class _Entry(NamedTuple):
+    virtual_start_time: float
+    batch: Batch
+
+
+class RunQueue:
+    """A researcher's clock is the time at which her share of the workers would finish her scans."""
+
+    def __init__(self) -> None:
+        self.now = 0.0
+        self.wake_time = math.inf
+        # Once this is set, no long round starts for a new batch.
+        self.is_draining = False
+        # In order of preference.
+        self.replicas: dict[str, Replica] = {}
+        # Those that have not started, or have pending parts.
+        self.batches: dict[Batch, None] = {}
+        self.releases: list[Release] = []
+        self._virtual_clocks: dict[str, float] = {}
+
+    def has_passed(self, time: float) -> bool:
+        """Tell whether time has come, and otherwise lower wake_time to it."""
+        if time > self.now:
+            self.wake_time = min(self.wake_time, time)
+        return time <= self.now
+
+    def count_workers(self) -> int:
+        """Return the number of the hospital's workers, but at least 1."""
+        return max(sum(replica.worker_count for replica in self.replicas.values()), 1)
+
+    def list_rounds(self) -> list[Round]:
+        """Return the running rounds."""
+        return [replica.round for replica in self.replicas.values() if replica.round]
+
+    def list_readers(self, work: Work, min_memory_bytes: int = 0) -> list[Replica]:
+        """Return the replicas that have the snapshot and the memory for work."""
+        replicas = (replica for replica in self.replicas.values() if replica.can_read(work))
+        return [replica for replica in replicas if replica.list_workers(min_memory_bytes)]
+
+    def order_batches(self) -> list[Batch]:
+        """Return the queue by virtual start time, so that a backlog delays only its researcher."""
+        clocks, entries = self._virtual_clocks.copy(), []
+        share = _FAIR_SHARE * self.count_workers()
+        for batch in sorted(self.batches, key=lambda item: item.queue_time):
+            researcher = batch.works[0].researcher
+            start_time = max(batch.queue_time, clocks.get(researcher, -math.inf))
+            clocks[researcher] = start_time + batch.estimate_seconds() / share
+            entries.append(_Entry(start_time, batch))
+        return [entry.batch for entry in sorted(entries, key=lambda item: item.virtual_start_time)]
+
+    def charge_researchers(self, started: Round) -> None:
+        """Divide the time for which a round holds its node among its runs, by their estimates."""
+        seconds = started.expected_seconds * started.replica.worker_count
+        seconds /= _FAIR_SHARE * self.count_workers()
+        weights = [
+            1e-3 + batch.estimate_seconds() * len(scan.worker_indexes) / batch.part_count
+            for batch, scan in zip(started.batches, started.call.scans, strict=True)
+        ]
+        # Time in which nobody else waited earns no credit.
+        min_time = min((batch.queue_time for batch in self.batches), default=self.now)
+        seconds /= sum(weights)
+        for batch, weight in zip(started.batches, weights, strict=True):
+            for work in batch.works:
+                clock = max(self._virtual_clocks.get(work.researcher, -math.inf), min_time)
+                self._virtual_clocks[work.researcher] = clock + seconds * weight / len(batch.works)
+
+    def clear_clocks(self) -> None:
+        """Discard all charges. Call this when no run is pending."""
+        self._virtual_clocks.clear()
+
+    def release_works(self, works: Iterable[Work], outcomes: Iterable[object]) -> None:
+        """Give each work that has not ended its outcome."""
+        for work, outcome in zip(works, outcomes, strict=False):
+            if not work.has_ended:
+                work.has_ended = True
+                self.releases.append(Release(work, outcome))

@@ -1,0 +1,296 @@
+"""Starts a round whenever a replica is free and a run is queued. It does no I/O.
+
+Every reply that it sees has passed a node's gate, so no decision here needs a privacy argument.
+"""
+
+import math
+import statistics
+from collections.abc import Mapping, Sequence
+
+from riverbend.owner.compute import tasks
+from riverbend.owner.compute.deadlines import DeadlineError
+from riverbend.owner.compute.jobs import Release, Work, WorkerId
+from riverbend.owner.compute.memory_shares import ORDINARY_PLAN_BYTES
+from riverbend.owner.compute.rounds.calls import RoundResult, Scan, ScanResult
+from riverbend.owner.compute.rounds.costs import update_slowdown, weigh_runs
+from riverbend.owner.compute.rounds.failures import LOSS_BACKOFF_SECONDS
+from riverbend.owner.compute.rounds.gate import build_sealing_task
+from riverbend.owner.compute.rounds.layout import PART_OVERHEAD_SECONDS, build_round
+from riverbend.owner.compute.rounds.noise import (
+    DEVIATION_SCALE_COUNT,
+    LEVEL_FACTOR,
+    MEAN_SCALE_COUNT,
+)
+from riverbend.owner.compute.rounds.queue import Batch, Replica, Round, RunQueue, Statistic
+from riverbend.owner.compute.rounds.selection import (
+    LONG_ROUND_SECONDS,
+    RoundSelector,
+    check_deadline,
+    estimate_delay_seconds,
+)
+from riverbend.owner.compute.rounds.side_tasks import SideAttempt, SideTask, SideTasks
+from riverbend.system.errors import RiverbendError, UnavailableError
+from riverbend.transport.rpc import decode_error
+
+# A replica that is this many times slower than the fastest gets a round only after the others.
+_SLOW_REPLICA_FACTOR = 2
+# For this long after an ordinary run, rounds of wide plans leave one replica to ordinary ones.
+_ORDINARY_MEMORY_SECONDS = 3600.0
+# Far longer runs leave a replica to the others, and delay a typical run by less than their time.
+_MAX_MEDIAN_MULTIPLE = 4
+
+Effect = Round | SideAttempt | Release
+
+
+class RoundScheduler:
+    """Call advance at queue.wake_time, and after any other call that changes something."""
+
+    def __init__(self) -> None:
+        self.queue = RunQueue()
+        self._side_tasks = SideTasks(self.queue)
+        self._ordinary_run_time = -math.inf
+        # When work was last completed, or none was pending.
+        self._progress_time = 0.0
+        self._has_pending_work = False
+
+    def set_workers(
+        self, workers: Mapping[WorkerId, frozenset[str]], memory_shares: Mapping[str, Sequence[int]]
+    ) -> None:
+        """Take the snapshots that each worker can read, and by replica each worker's bytes."""
+        replicas = self.queue.replicas
+        for replica in replicas.values():
+            replica.worker_count = 0
+        for (name, index), snapshot_ids in workers.items():
+            replica = replicas.setdefault(name, Replica(name))
+            replica.worker_count, replica.snapshot_ids = index + 1, snapshot_ids
+            replica.memory_shares = memory_shares.get(name, ())
+
+    def add_work(self, work: Work, statistic: Statistic | None) -> None:
+        """Queue work, which ends with a Release unless its has_ended is set."""
+        if not statistic:
+            self._side_tasks.items[SideTask([work], work.task)] = None
+            return
+        try:
+            check_deadline(work, statistic, work.arrival_time, self.queue.count_workers())
+        except DeadlineError as error:
+            self.queue.release_works([work], [error])
+            return
+        self.queue.batches[Batch([work], statistic, work.arrival_time)] = None
+        if not statistic.is_wide:
+            self._ordinary_run_time = work.arrival_time
+
+    def advance(self, now: float) -> list[Effect]:
+        """Return what has to be done now, in order, and set queue.wake_time."""
+        queue = self.queue
+        queue.now, queue.wake_time = now, math.inf
+        if not self._has_pending_work:
+            self._progress_time = now
+        for running in queue.list_rounds():
+            if queue.has_passed(running.hedge_time):
+                running.hedge_time = math.inf
+                for batch, scan in zip(running.batches, running.call.scans, strict=True):
+                    self._requeue_parts(batch, scan, now)
+        effects: list[Effect] = [*self._side_tasks.start_attempts(), *self._start_rounds()]
+        has_runs = bool(queue.batches or queue.list_rounds())
+        works = (item.works[0] for item in self._side_tasks.items)
+        self._has_pending_work = has_runs or any(not work.required_worker for work in works)
+        if not has_runs:
+            queue.clear_clocks()
+        releases, queue.releases = queue.releases, []
+        return [*releases, *effects]
+
+    def finish_attempt(self, attempt: SideAttempt, outcome: object, now: float) -> None:
+        """Take the reply or error of a side task."""
+        self.queue.now = now
+        self._side_tasks.finish_attempt(attempt, outcome)
+        if not isinstance(outcome, UnavailableError):
+            self._progress_time = now
+
+    def finish_round(self, ended: Round, outcome: object, now: float) -> None:
+        """Take a round's RoundResult or error. UnavailableError means that it was lost."""
+        self.queue.now, ended.replica.round, call = now, None, ended.call
+        level = outcome.overrun_level if isinstance(outcome, RoundResult) else 0
+        ended.account.close_stake(ended.stake, level)
+        if not isinstance(outcome, RoundResult):
+            assert isinstance(outcome, RiverbendError)
+            for batch, scan in zip(ended.batches, call.scans, strict=True):
+                self._fail_scan(ended.replica, batch, scan, outcome)
+            return
+        factor = LEVEL_FACTOR ** (level or 0)
+        if ended.is_predictable:
+            seconds = outcome.seconds - MEAN_SCALE_COUNT * call.noise_scale * factor
+            ended.replica.slowdown = update_slowdown(
+                ended.replica.slowdown,
+                ended.load_seconds,
+                None if level is None else seconds,
+                DEVIATION_SCALE_COUNT * call.noise_scale * factor,
+            )
+        for batch, scan, result in zip(ended.batches, call.scans, outcome.scans, strict=True):
+            if result.error:
+                self._fail_scan(ended.replica, batch, scan, decode_error(result.error))
+            else:
+                _update_cost(batch, scan, result, scan.cpu_noise_scale * factor)
+                self._finish_scan(ended.replica, batch, scan, result)
+
+    def get_queue_age_seconds(self, now: float) -> float:
+        """Return how long the oldest queued work has waited."""
+        works = [batch.works[0] for batch in self.queue.batches if batch.is_needed()]
+        works += [item.works[0] for item in self._side_tasks.items if not item.attempts]
+        return now - min((work.arrival_time for work in works if not work.has_ended), default=now)
+
+    def estimate_worker_seconds(self, statistic: Statistic) -> float:
+        """Return for how long one more run of a backlog holds a worker. All inputs are noised."""
+        seconds = statistic.cost.seconds + PART_OVERHEAD_SECONDS
+        # The noise of ordinary runs grows far less than their number.
+        return seconds + estimate_delay_seconds(statistic) / (1 if statistic.is_wide else 8)
+
+    def measure_queue(self) -> tuple[int, float]:
+        """Return the number of queued runs, and their seconds if equal ones share a scan."""
+        parameters: dict[Statistic, list[bytes]] = {}
+        for batch in self.queue.batches:
+            if batch.is_needed():
+                parameters.setdefault(batch.statistic, []).append(batch.works[0].parameters)
+        durations: list[float] = []
+        for statistic, items in parameters.items():
+            seconds = self.estimate_worker_seconds(statistic) * len(set(items))
+            durations += [seconds / len(items)] * len(items)
+        max_seconds = _MAX_MEDIAN_MULTIPLE * statistics.median(durations or [0])
+        seconds = sum(min(duration, max_seconds) for duration in durations)
+        slowdown = min((item.slowdown for item in self.queue.replicas.values()), default=1.0)
+        return len(durations), seconds * slowdown / self.queue.count_workers()
+
+    def get_stall_seconds(self, now: float) -> float:
+        """Return how long work has been pending, past any expected time, without progress."""
+        seconds = max((item.expected_seconds for item in self.queue.list_rounds()), default=0.0)
+        return self._has_pending_work * (now - self._progress_time - seconds)
+
+    def list_long_works(self) -> list[Work]:
+        """Return the unreleased runs whose long round has started."""
+        rounds = self.queue.list_rounds()
+        long_rounds = (item for item in rounds if item.expected_seconds > LONG_ROUND_SECONDS)
+        return [work for item in long_rounds for work in item.list_works() if not work.has_ended]
+
+    def _start_rounds(self) -> list[Round]:
+        queue, started = self.queue, list[Round]()
+        live = [replica for replica in queue.replicas.values() if replica.worker_count]
+        if not queue.batches or not live:
+            return started
+        min_slowdown = min(replica.slowdown for replica in live)
+        idle = [
+            replica
+            for replica in live
+            if not replica.round
+            and queue.has_passed(max(replica.ready_time, replica.sealing_time))
+            and replica.list_idle_workers()
+        ]
+        idle.sort(key=lambda replica: replica.slowdown > _SLOW_REPLICA_FACTOR * min_slowdown)
+        has_ordinary_runs = queue.now < self._ordinary_run_time + _ORDINARY_MEMORY_SECONDS
+        for index, replica in enumerate(idle):
+            wide_count = sum(item.batches[0].statistic.is_wide for item in queue.list_rounds())
+            may_take_wide_plan = not has_ordinary_runs or wide_count < max(len(live) - 1, 1)
+            selector = RoundSelector(queue, replica, -(-len(queue.batches) // (len(idle) - index)))
+            if queue.batches and (requests := selector.select_requests(may_take_wide_plan)):
+                replica.round = new = build_round(requests, replica, queue.now, min_slowdown)
+                new.account.open_stake(new.stake)
+                for batch in new.batches:
+                    if not batch.pending_parts:
+                        del queue.batches[batch]
+                queue.charge_researchers(new)
+                queue.has_passed(new.hedge_time)
+                started.append(new)
+        return started
+
+    def _requeue_parts(self, batch: Batch, scan: Scan, queue_time: float) -> None:
+        if batch.is_needed() and (parts := set(_list_parts(scan)) - batch.exact_parts.keys()):
+            batch.pending_parts |= parts
+            batch.queue_time = batch.queue_time if batch in self.queue.batches else queue_time
+            self.queue.batches[batch] = None
+
+    def _take_works(self, batch: Batch) -> list[Work]:
+        """End a batch, so that none of its other parts starts or counts, and return its works."""
+        works, batch.works = batch.works, []
+        self.queue.batches.pop(batch, None)
+        return works
+
+    def _requeue_runs(self, batch: Batch, accepts_runs: bool) -> None:
+        for work in self._take_works(batch):
+            if not work.has_ended:
+                single = Batch([work], batch.statistic, work.arrival_time, accepts_runs)
+                single.failures.compilation_seconds = batch.failures.compilation_seconds
+                self.queue.batches[single] = None
+
+    def _finish_scan(self, replica: Replica, batch: Batch, scan: Scan, result: ScanResult) -> None:
+        statistic = batch.statistic
+        if not result.has_values():
+            _discard_plans(statistic, scan)
+            self._requeue_runs(batch, batch.accepts_runs)
+            return
+        self._progress_time = self.queue.now
+        statistic.used_workers.update(WorkerId(replica.name, i) for i in scan.worker_indexes)
+        if result.candidates:
+            self.queue.release_works(self._take_works(batch), result.candidates)
+        elif batch.is_needed():
+            self._add_parts(batch, scan, result)
+
+    def _add_parts(self, batch: Batch, scan: Scan, result: ScanResult) -> None:
+        """Keep the exact values of some parts, and queue the sealing after the last."""
+        values = zip(result.exact_parts, result.part_versions, strict=True)
+        batch.exact_parts.update(zip(_list_parts(scan), values, strict=True))
+        batch.pending_parts.difference_update(batch.exact_parts)
+        if not batch.pending_parts:
+            self.queue.batches.pop(batch, None)
+        if len(batch.exact_parts) == batch.part_count:
+            parts, versions = map(list, zip(*batch.exact_parts.values(), strict=True))
+            task = build_sealing_task(batch.build_task(), parts, versions)
+            self._side_tasks.items[SideTask(self._take_works(batch), task)] = None
+
+    def _fail_scan(self, replica: Replica, batch: Batch, scan: Scan, error: RiverbendError) -> None:
+        queue, failures, min_bytes = (
+            self.queue,
+            batch.failures,
+            batch.statistic.limits.min_memory_bytes,
+        )
+        if isinstance(error, UnavailableError):
+            # Its other parts may have been interrupted.
+            _discard_plans(batch.statistic, scan)
+            replica.ready_time = queue.now + LOSS_BACKOFF_SECONDS
+        if not batch.is_needed():
+            return
+        is_short_of_memory = isinstance(error, tasks.ExecutionError) and any(scan.worker_indexes)
+        if is_short_of_memory and min_bytes > ORDINARY_PLAN_BYTES:
+            failures.needs_first_worker = True
+            self._requeue_parts(batch, scan, batch.queue_time)
+            return
+        readers = [item.name for item in queue.list_readers(batch.works[0], min_bytes)]
+        if not (final_error := failures.record_error(error, scan.task, replica.name, readers)):
+            self._requeue_parts(batch, scan, batch.queue_time)
+            return
+        if failures.failed_replicas:
+            self._progress_time = queue.now
+        if len(batch.works) > 1:
+            # One of the runs may be the cause of the error.
+            self._requeue_runs(batch, accepts_runs=False)
+        else:
+            queue.release_works(self._take_works(batch), [final_error])
+
+
+def _list_parts(scan: Scan) -> range:
+    return range(scan.task.part_index, scan.task.part_index + len(scan.worker_indexes))
+
+
+def _update_cost(batch: Batch, scan: Scan, result: ScanResult, noise_scale: float) -> None:
+    cost = batch.statistic.cost
+    cost.scan_count += 1
+    cost.unmeasured_count += 1
+    if result.cpu_seconds:
+        share = weigh_runs(batch.run_count) * len(scan.worker_indexes) / batch.part_count
+        seconds = (result.cpu_seconds - MEAN_SCALE_COUNT * noise_scale) / share
+        cost.add_measurement(seconds, DEVIATION_SCALE_COUNT * noise_scale / share)
+        if not result.has_values():
+            # The scan would have taken at least this long.
+            cost.seconds = max(cost.seconds, seconds)
+
+
+def _discard_plans(statistic: Statistic, scan: Scan) -> None:
+    statistic.plan_generation = max(statistic.plan_generation, scan.task.plan_generation + 1)
+    statistic.used_workers.clear()

@@ -1,0 +1,284 @@
+"""Chooses the queued runs and parts that make up a replica's next round."""
+
+import math
+from dataclasses import dataclass, field
+
+from riverbend.owner.compute.deadlines import DeadlineError
+from riverbend.owner.compute.jobs import Work
+from riverbend.owner.compute.rounds.costs import weigh_runs
+from riverbend.owner.compute.rounds.layout import PART_OVERHEAD_SECONDS, ScanRequest, quote_round
+from riverbend.owner.compute.rounds.queue import Batch, Replica, RunQueue, Statistic
+
+# Rounds that take over the first value leave one replica to shorter ones, and those that take over
+# the second leave two.
+LONG_ROUND_SECONDS, _VERY_LONG_ROUND_SECONDS = 0.4, 4.0
+# A round grows to this duration. It grows up to this many times the duration of its first batch
+# while a further run adds at most this share of the round's time per run.
+_ROUND_SECONDS, _MAX_ROUND_FACTOR, _MAX_MARGINAL_SHARE = 0.2, 3, 0.75
+# A run is scanned in so many rounds that each worker has this long, or this many times the delay.
+_SCAN_SECONDS, _SCAN_DELAY_FACTOR = 0.05, 2
+# The patient_seconds of a round's plans differ from that of its first by at most this factor.
+_MAX_PATIENT_FACTOR = 4
+# A part waits for the replica that holds its segments until a round there takes this much longer
+# than loading them would.
+_PLACEMENT_SECONDS = 1.0
+
+
+def estimate_delay_seconds(statistic: Statistic) -> float:
+    """Return the expected time of a round of one run whose scan takes no time."""
+    patient_seconds = statistic.limits.patient_seconds
+    return quote_round(statistic, 1, patient_seconds, PART_OVERHEAD_SECONDS).expected_seconds
+
+
+def check_deadline(work: Work, statistic: Statistic, now: float, worker_count: int) -> None:
+    """Raise DeadlineError if a run that started now could not be in time."""
+    cost, seconds = statistic.cost, estimate_delay_seconds(statistic)
+    # Only a scan can lower an estimate, so one that needs a measurement refuses nothing.
+    if cost.measurement_count and not cost.needs_measurement():
+        seconds += cost.seconds / worker_count
+    if (remaining_seconds := work.deadline - now) < seconds:
+        cost.unmeasured_count += 1
+        message = f"the run is padded to {seconds:.3f} s, and {remaining_seconds:.3f} s remain"
+        raise DeadlineError(message, seconds)
+
+
+@dataclass(slots=True)
+class _Group:
+    """A statistic's share of a round: some parts of one batch, or runs that have not started."""
+
+    request: ScanRequest
+    # By parameters, the batches of one run each. It is empty if request's batch accepts no runs.
+    runs: dict[bytes, list[Batch]] = field(default_factory=dict)
+    run_count: int = 0
+
+    def count_max_batches(self) -> int:
+        return len(self.request.worker_indexes) if self.request.round_count == 1 else 1
+
+
+class RoundSelector:
+    """Create one for each round. max_batch_count leaves the rest of the queue to idle replicas."""
+
+    def __init__(self, queue: RunQueue, replica: Replica, max_batch_count: int) -> None:
+        self._queue, self._replica, self._max_batch_count = queue, replica, max_batch_count
+        self._groups: dict[Statistic, _Group] = {}
+        self._first: ScanRequest | None = None
+        self._worker_count = len(replica.list_idle_workers())
+        # Of the selection so far: its batches, its distinct runs, the sums of their CPU times and
+        # patient_seconds, its expected duration, and the limits of that.
+        self._batch_count = self._run_count = 0
+        self._cpu_seconds = self._patient_seconds = self._seconds = 0.0
+        self._first_seconds, self._max_seconds = 0.0, self._get_max_seconds()
+
+    def select_requests(self, may_take_wide_plan: bool) -> list[ScanRequest]:
+        """Return the scans of the next round, if any. The runs of a new batch leave the queue."""
+        queue, skipped = self._queue, set[Statistic]()
+        for batch in queue.order_batches():
+            statistic = batch.statistic
+            if not batch.is_needed():
+                del queue.batches[batch]
+            elif (statistic in skipped and not batch.part_count) or (
+                statistic.is_wide and not may_take_wide_plan
+            ):
+                continue
+            elif not self._add_batch(batch):
+                if batch.accepts_runs and not batch.part_count and batch in queue.batches:
+                    skipped.add(statistic)
+                if self._seconds > _ROUND_SECONDS * _MAX_MARGINAL_SHARE and len(skipped) > 8:
+                    break
+            elif self._batch_count >= self._max_batch_count:
+                break
+        return [item for group in self._groups.values() for item in self._form_batches(group)]
+
+    def _get_max_seconds(self) -> float:
+        """Return the longest round that this replica may start."""
+        queue = self._queue
+        replica_count = sum(item.worker_count > 0 for item in queue.replicas.values())
+        durations = [item.get_seconds(queue.now) for item in queue.list_rounds()]
+        for spare_count, seconds in enumerate((LONG_ROUND_SECONDS, _VERY_LONG_ROUND_SECONDS), 1):
+            if sum(item > seconds for item in durations) >= max(replica_count - spare_count, 1):
+                return seconds
+        return LONG_ROUND_SECONDS if queue.is_draining else math.inf
+
+    def _add_batch(self, batch: Batch) -> bool:
+        """Add a queued batch to the selection if it may join, and tell whether it has."""
+        work, group = batch.works[0], self._groups.get(batch.statistic)
+        is_open = batch.accepts_runs and not batch.part_count
+        if group and not (is_open and group.runs and self._has_capacity(group)):
+            return False
+        if not (request := group.request if group else self._build_request(batch)):
+            return False
+        if not batch.part_count:
+            try:
+                check_deadline(work, batch.statistic, self._queue.now, self._queue.count_workers())
+            except DeadlineError as error:
+                del self._queue.batches[batch]
+                self._queue.release_works([work], [error])
+                return False
+        if not (group and work.parameters in group.runs) and not self._extend_round(request):
+            return False
+        group = self._groups.setdefault(batch.statistic, group or _Group(request))
+        if is_open:
+            group.runs.setdefault(work.parameters, []).append(batch)
+            group.run_count += 1
+        self._batch_count += 1
+        return True
+
+    def _has_capacity(self, group: _Group) -> bool:
+        max_run_count = group.request.batch.statistic.limits.max_run_count
+        return group.run_count < max_run_count * group.count_max_batches()
+
+    def _extend_round(self, request: ScanRequest) -> bool:
+        """Count one more of request into the round's duration, unless that gets too long."""
+        batch, first = request.batch, self._first or request
+        run_count = self._run_count + batch.run_count
+        cpu_seconds = self._cpu_seconds + request.estimate_seconds() + PART_OVERHEAD_SECONDS
+        patient_seconds = self._patient_seconds + request.get_patient_seconds()
+        sensitivity_seconds = (
+            patient_seconds / run_count * math.ceil(run_count / self._worker_count)
+        )
+        load_seconds = cpu_seconds / self._worker_count
+        quote = quote_round(first.batch.statistic, run_count, sensitivity_seconds, load_seconds)
+        seconds = quote.expected_seconds
+        if batch.failures.has_slow_compilation():
+            seconds += batch.failures.compilation_seconds
+        if self._first:
+            # Runs that share the load of a segment may take longer, since a load does too.
+            max_seconds = max(_ROUND_SECONDS, 4 * _get_segment_load_seconds(first.batch.statistic))
+            mean_seconds = self._seconds / self._run_count * batch.run_count
+            if seconds - self._seconds <= _MAX_MARGINAL_SHARE * mean_seconds:
+                max_seconds = max(max_seconds, _MAX_ROUND_FACTOR * self._first_seconds)
+            deadline = min(batch.works[0].deadline, first.batch.works[0].deadline)
+            if seconds > min(max_seconds, max(deadline - self._queue.now, self._seconds)):
+                return False
+        if seconds > self._max_seconds and not (batch.part_count and self._queue.is_draining):
+            return False
+        self._first, self._first_seconds = first, self._first_seconds or seconds
+        self._run_count, self._cpu_seconds = run_count, cpu_seconds
+        self._patient_seconds, self._seconds = patient_seconds, seconds
+        return True
+
+    def _build_request(self, batch: Batch) -> ScanRequest | None:
+        """Return what the round would scan of batch, or None if this replica cannot or need not."""
+        replica, statistic, work = self._replica, batch.statistic, batch.works[0]
+        if not replica.can_read(work) or (self._first and not _are_compatible(self._first, batch)):
+            return None
+        min_bytes = statistic.limits.min_memory_bytes
+        indexes = replica.list_idle_workers(min_bytes)
+        indexes = [index for index in indexes if not (index and batch.failures.needs_first_worker)]
+        readers = [item.name for item in self._queue.list_readers(work, min_bytes)]
+        if not indexes or not batch.failures.allows_replica(replica.name, readers):
+            return None
+        request = ScanRequest(batch, indexes, len(indexes))
+        if not batch.part_count:
+            request.round_count = _count_rounds(statistic, len(indexes))
+            count = request.round_count
+            index = next((i for i in range(count) if self._may_scan(batch, i, count)), None)
+            request.round_index = index or 0
+            return None if index is None else request
+        count, pending = batch.part_count, batch.pending_parts
+        start = next((i for i in sorted(pending) if self._may_scan(batch, i, count)), None)
+        if start is None:
+            return None
+        # A scan stays within one of the rounds for which the parts were counted.
+        end, max_end = start + 1, (start // batch.scan_part_count + 1) * batch.scan_part_count
+        while end < min(max_end, start + len(indexes)) and end in pending:
+            end += 1
+        request.part_indexes = range(start, end)
+        return request
+
+    def _may_scan(self, batch: Batch, index: int, count: int) -> bool:
+        """Tell whether this round may have one of count equal shares of batch's patients."""
+        statistic, queue = batch.statistic, self._queue
+        if self._first and statistic.min_part_count > 1:
+            # A round loads one segment, for all queued batches.
+            segment_count = statistic.limits.segment_count
+            if index * segment_count // count != _find_segment(self._first):
+                return False
+        if not (placement := statistic.placement) or count < len(placement.replicas):
+            return True
+        holder = queue.replicas.get(placement.find_replica(index, count))
+        if holder is self._replica or not holder or holder.name in batch.failures.failed_replicas:
+            return True
+        if holder not in queue.list_readers(batch.works[0], statistic.limits.min_memory_bytes):
+            return True
+        seconds = _PLACEMENT_SECONDS + statistic.load_seconds / len(placement.replicas)
+        if estimate_delay_seconds(statistic) > seconds or batch.failures.loss_count > 1:
+            return True
+        if not (running := holder.round):
+            return False
+        return running.expected_seconds > seconds or queue.has_passed(running.start_time + seconds)
+
+    def _form_batches(self, group: _Group) -> list[ScanRequest]:
+        """Merge a group's runs into batches, as few as leave each worker an equal share."""
+        request, statistic = group.request, group.request.batch.statistic
+        if not group.runs:
+            return [request]
+        distinct_count, max_run_count = len(group.runs), statistic.limits.max_run_count
+        shares = (
+            distinct_count / self._run_count,
+            (request.estimate_seconds() * weigh_runs(distinct_count) / self._cpu_seconds),
+        )
+        count = min(math.ceil(max(shares) * self._worker_count - 1e-9), distinct_count)
+        count = min(
+            max(count, math.ceil(group.run_count / max_run_count)), group.count_max_batches()
+        )
+        members = [batch for batches in group.runs.values() for batch in batches]
+        # Equal runs stay together unless they fill a batch.
+        chunks: list[list[Batch]] = [[] for _ in range(count)]
+        if len(members) == distinct_count or len(members) > max_run_count:
+            chunks = [members[index::count] for index in range(count)]
+        else:
+            for index, batches in enumerate(group.runs.values()):
+                chunks[index % count] += batches
+        requests = []
+        for batch, *others in chunks:
+            for other in others:
+                batch.works += other.works
+                del self._queue.batches[other]
+            batch.run_count = len({work.parameters for work in batch.works})
+            max_part_count = len(request.worker_indexes) // count
+            fields = (
+                request.worker_indexes,
+                max_part_count,
+                request.round_count,
+                request.round_index,
+            )
+            requests.append(ScanRequest(batch, *fields))
+        return requests
+
+
+def _get_segment_load_seconds(statistic: Statistic) -> float:
+    is_streamed = statistic.min_part_count > 1
+    return statistic.load_seconds / statistic.limits.segment_count if is_streamed else 0.0
+
+
+def _find_segment(request: ScanRequest) -> int:
+    """Return the index of the first segment that request reads."""
+    batch = request.batch
+    index, count = request.round_index, request.round_count
+    if batch.part_count:
+        index, count = request.part_indexes.start, batch.part_count
+    return index * batch.statistic.limits.segment_count // count
+
+
+def _are_compatible(first: ScanRequest, batch: Batch) -> bool:
+    """Tell whether batch may join the round of first. Each would wait for the other's noise."""
+    statistic, other = first.batch.statistic, batch.statistic
+    ratio = statistic.limits.patient_seconds / other.limits.patient_seconds
+    return (
+        statistic.account is other.account
+        and 1 / _MAX_PATIENT_FACTOR <= ratio <= _MAX_PATIENT_FACTOR
+        and first.batch.works[0].snapshot_id == batch.works[0].snapshot_id
+        and not first.batch.failures.has_slow_compilation()
+        and not batch.failures.has_slow_compilation()
+    )
+
+
+def _count_rounds(statistic: Statistic, worker_count: int) -> int:
+    """Return in how many rounds a new batch is scanned."""
+    seconds = max(_SCAN_SECONDS, _SCAN_DELAY_FACTOR * estimate_delay_seconds(statistic))
+    count = max(round(statistic.cost.seconds / (worker_count * seconds)), 1)
+    step = statistic.placement.count_ranges() if statistic.placement else 1
+    if statistic.min_part_count > 1:
+        step = statistic.limits.segment_count
+    return step * math.ceil(count / step)
