@@ -16,14 +16,9 @@ install: .venv/installed
 demo: install
 	@$(BIN)/riverbend demo
 
-# The tests with a tight time limit run alone, after the others and even if one of those fails.
-# pytest exits with 5 if PYTEST_ARGUMENTS select no test, which may hold for one of the two passes.
 test: .venv/installed-test
 	@$(COMPILE)
-	$(BIN)/pytest -m 'not serial' -rfEs --numprocesses=auto --maxprocesses=16 --dist=loadfile \
-		--no-loadscope-reorder $(PYTEST_ARGUMENTS); exit_codes=$$?; \
-	$(BIN)/pytest -m serial -rfEs $(PYTEST_ARGUMENTS); exit_codes="$$exit_codes $$?"; \
-	case "$$exit_codes" in "0 0" | "0 5" | "5 0") ;; *) exit 1 ;; esac
+	$(BIN)/python -m tests.run $(PYTEST_ARGUMENTS)
 
 lint: .venv/installed-test
 	$(BIN)/ruff check .

@@ -58,3 +58,15 @@ the upgrade anyway.
 Copy the state machines to `format4/`, and point the conversions from 3 at that copy. `MigratingState` then chooses the old state by
 `table_version`, and converts one step at a time up to the version in the entry. It must stop at that version, because an empty
 replica can be sent a log with entries of all three formats.
+
+## Format 6
+
+`format5/` was cut from 70aff79d by a script. It kept the definitions that `HubState`, `OwnerState` and the conversions reach, and of each class the
+methods whose name some kept code reads: about 8,200 lines. For 1,000 fuzzed logs of the hub and 1,000 of an owner, which 70aff79d recorded, the copy gives tables that are equal
+byte for byte. Sixty of each are stored.
+
+`format4/` is still a whole copy, so `migrations/` has 23,700 lines. Only about 250 of its 6,600 lines are absent from `format5/`, but subclassing does not remove the rest at once.
+Format 5 appended fields to `Run`, `OwnerRecord` and `BudgetStatus`, which are stored as arrays. An inherited method constructs the longer struct, so its tables are equal
+in meaning but not in bytes, and the recorded digests would no longer check anything. Either the classes of `format5/` name those three types in class attributes, or the recordings are compared after decoding.
+
+Earlier rounds stored the archive of the unpublished release, and rewrote it with each change of format. The tests now record it on each run until the changelog drops "(unreleased)".

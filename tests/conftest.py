@@ -11,31 +11,15 @@ from msgspec.structs import replace
 SMALL_CLUSTER = {"hospital_count": 3, "researcher_count": 2, "budget": 1000}
 ROWS_PER_HOSPITAL = 2000
 # The fault scenarios need real syncs, and `node check` warns of data beside the witness.
-DISK_TESTS = ("tests/faults/", "tests/promises/", "tests/cli/test_provisioning_commands.py")
-LONGEST_TESTS = (
-    "tests/deploy/test_upgrade_from_",
-    "tests/engine/test_engine_sanitizer.py",
-    "tests/fuzz/",
-    "tests/inference/test_estimator_coverage.py",
-    "tests/inference/test_regression.py",
-    "tests/privacy/test_answer_time_without_row_limit.py",
-    "tests/privacy/test_large_patients.py",
-    "tests/privacy/test_table_memory.py",
-    "tests/promises/test_wasted_charges.py",
-    "tests/query/test_sql_",
-    "tests/simulation/",
+DISK_TESTS = (
+    "tests/consensus/",
+    "tests/deploy/",
+    "tests/faults/",
+    "tests/promises/",
+    "tests/cli/test_provisioning_commands.py",
 )
 
-
-def pytest_configure(config):
-    config.addinivalue_line(
-        "markers", "serial: has a tight time limit, so `make test` runs it alone"
-    )
-
-
-def pytest_collection_modifyitems(items):
-    """Start the longest files first, so that none of them runs alone at the end."""
-    items.sort(key=lambda item: not item.nodeid.startswith(LONGEST_TESTS))
+pytest_plugins = ["tests.scheduling"]
 
 
 def _create_disk_directory(request, prefix):

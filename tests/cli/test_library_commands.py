@@ -34,7 +34,7 @@ def get_options(cluster):
 
 
 # The starter catalog's cells must be noised within the default deadline.
-@pytest.mark.serial
+@pytest.mark.timed
 @pytest.mark.parametrize(("name", "accountant"), [("visits", "basic"), ("omop", "zcdp")])
 def test_a_new_researcher_counts_without_an_approval(
     create_cluster, cli, tmp_path, name, accountant

@@ -252,7 +252,7 @@ def test_leader_is_replaced_by_a_new_member(group):
     check_agreement(group, 101)
 
 
-@pytest.mark.serial
+@pytest.mark.timed
 def test_large_commands_keep_the_leader(group):
     leader, second, _ = group.sort_by_role()
     terms = group.get_terms()

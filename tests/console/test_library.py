@@ -10,7 +10,7 @@ COUNT = "SELECT sum(n) AS patients FROM cells"
 
 
 # The catalog's 228,096 cells must be noised within the default deadline.
-@pytest.mark.serial
+@pytest.mark.timed
 def test_the_library_serves_a_colleague(create_cluster, open_console, check_page):
     cluster = create_cluster(hospital_count=1)
     rika, colleague, owner = (

@@ -23,7 +23,7 @@ async def read_settled_budget(scenario):
 
 
 # On a loaded machine, no hold is being committed 0.4 s after the submissions.
-@pytest.mark.serial
+@pytest.mark.timed
 @pytest.mark.parametrize("fault", ["pause", "kill", "kill_hub"])
 async def test_a_fault_during_the_commit_of_holds_costs_no_allowance(tmp_path, fault):
     async with run_scenario(tmp_path, hospital_count=1) as scenario:

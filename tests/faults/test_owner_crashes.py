@@ -30,7 +30,7 @@ async def queue_runs_until_first_claim(scenario, request_id):
 
 
 @pytest.mark.parametrize(
-    "escrow_allowance", [25, pytest.param(0, marks=pytest.mark.serial)], ids=["window", "no_window"]
+    "escrow_allowance", [25, pytest.param(0, marks=pytest.mark.timed)], ids=["window", "no_window"]
 )
 async def test_crashes_with_queued_runs_leave_one_debit_and_value_per_run(
     tmp_path, tmp_path_factory, escrow_allowance

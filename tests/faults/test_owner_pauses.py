@@ -15,7 +15,7 @@ DEADLINE_SECONDS = 30
 PAUSED, LATE = "hospital-01", "hospital-02"
 
 
-@pytest.mark.serial
+@pytest.mark.timed
 async def test_a_paused_hospital_is_named_not_charged_and_stalls_nothing(tmp_path, pytestconfig):
     is_full = pytestconfig.getoption("full_faults", default=False)
     pause_seconds = 180 if is_full else DEADLINE_SECONDS + 5
@@ -93,7 +93,7 @@ async def test_a_claim_that_arrives_after_the_deadline_is_voided(tmp_path):
         assert "voided" in map(log.get_state, log.holds)
 
 
-@pytest.mark.serial
+@pytest.mark.timed
 @pytest.mark.parametrize("escrow_allowance", ["default", 0])
 async def test_an_owner_that_goes_silent_after_its_claim_delays_no_run(tmp_path, escrow_allowance):
     async with run_scenario(tmp_path, deadline_slack_seconds=1) as scenario:

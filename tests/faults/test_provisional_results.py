@@ -15,7 +15,7 @@ async def read_provisional_result(scenario, run):
     return (await scenario.recorder.read_provisional_result(run)).view
 
 
-@pytest.mark.serial
+@pytest.mark.timed
 async def test_only_a_silent_hospital_is_missing_from_a_provisional_result(tmp_path):
     async with run_scenario(tmp_path, hospital_count=3) as scenario:
         workload, faults = scenario.workload, scenario.faults

@@ -6,7 +6,7 @@ from tests.faults.scenario import run_scenario
 
 HOSPITAL = "hospital-01"
 # A stall of the machine also makes an owner repeat its claims.
-pytestmark = pytest.mark.serial
+pytestmark = pytest.mark.timed
 
 
 @pytest.mark.parametrize(

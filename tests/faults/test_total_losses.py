@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from riverbend.system.configuration import HUB_GROUP
 from tests.faults.injector import wait_until
 from tests.faults.restore_soak import (
@@ -59,13 +57,11 @@ async def test_the_hospitals_rebuild_an_erased_hub_and_an_absent_one_blocks_only
     assert not scenario.report.counts["Double loss"]
 
 
-@pytest.mark.serial
 async def test_restores_of_one_group_at_a_time_lose_no_record(tmp_path):
     report = await run_network_restore_soak(tmp_path, 0, 40, RUNS_PER_SECOND, may_overlap=False)
     assert report.counts["Debit recovered"] and not report.counts["Double loss"]
 
 
-@pytest.mark.serial
 async def test_overlapping_restores_change_no_result_and_stop_each_hospital_that_lost_records(
     tmp_path,
 ):

@@ -44,7 +44,7 @@ def test_an_author_returns_her_undecided_request_under_a_renewed_certificate(cre
         assert rika.get_request(request_id).state == "pending"
 
 
-@pytest.mark.serial
+@pytest.mark.timed
 def test_the_hospitals_return_every_result_and_an_absent_one_blocks_only_its_own(create_cluster):
     cluster = create_cluster(hospital_count=2)
     source = REQUEST | {"datasets": DATASETS, "epsilon": 0.01, "max_runs": 200}

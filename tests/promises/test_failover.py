@@ -5,7 +5,7 @@ import pytest
 from tests.faults.scenario import RUNS_PER_SECOND, run_scenario
 
 
-@pytest.mark.serial
+@pytest.mark.timed
 async def test_every_run_completes_when_a_hospital_and_then_the_hub_lose_their_leader(tmp_path):
     async with run_scenario(tmp_path, hospital_count=3, deadline_seconds=30) as scenario:
         faults = scenario.faults

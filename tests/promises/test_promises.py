@@ -105,7 +105,7 @@ async def test_a_repeated_submission_returns_the_same_partials_with_no_new_debit
     assert scenario.report.counts["Debit settled"] == len(results[0].partials) == 2
 
 
-@pytest.mark.serial
+@pytest.mark.timed
 async def test_a_result_names_its_contributors_and_the_reason_for_each_exclusion(tmp_path):
     async with run_scenario(tmp_path, hospital_count=4, deadline_slack_seconds=1) as scenario:
         workload, faults, datasets = scenario.workload, scenario.faults, scenario.datasets

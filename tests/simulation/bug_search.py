@@ -1,16 +1,21 @@
 """Runs seeds in parallel: all of a range, or until one exposes a deliberate bug."""
 
 import functools
+import json
 import os
 import re
 from collections import Counter
+from pathlib import Path
 
+from tests.recordings import update_recording
 from tests.simulation.campaign import map_seeds
 from tests.simulation.injection import inject_bug
 
 # A search ends at the first seed that exposes its bug.
 SEARCH_SEEDS = range(1000)
 PROCESS_COUNT = min(8, len(os.sched_getaffinity(0)))
+_EXPOSING_SEEDS_PATH = Path(__file__).with_name("exposing_seeds.json")
+_EXPOSING_SEEDS = json.loads(_EXPOSING_SEEDS_PATH.read_text())
 
 
 def count_paths(run_seed, seeds):
@@ -46,18 +51,29 @@ def _describe_violation(run_seed, seed):
     return None
 
 
-def _find_violation(run_seed, pattern):
-    """Return the notes of the first error that matches pattern. A bug may break other promises."""
+def _find_violation(run_seed, pattern, seeds):
+    """Return the first seed whose error matches pattern, and its notes, or None.
+
+    A bug may break other promises.
+    """
     describe_violation = functools.partial(_describe_violation, run_seed)
-    with map_seeds(describe_violation, SEARCH_SEEDS, PROCESS_COUNT) as violations:
-        for message, notes in filter(None, violations):
-            if re.search(pattern, message):
-                return notes
+    with map_seeds(describe_violation, seeds, min(PROCESS_COUNT, len(seeds))) as violations:
+        for seed, violation in zip(seeds, violations, strict=True):
+            if violation and re.search(pattern, violation[0]):
+                return seed, violation[1]
     return None
 
 
 def assert_bug_is_caught(run_seed, pattern, *injections):
+    """Try the seed that last exposed the bug, and then all of SEARCH_SEEDS."""
+    test_name = os.environ["PYTEST_CURRENT_TEST"].removesuffix(" (call)").split("/", 2)[-1]
+    last_seed = _EXPOSING_SEEDS.get(test_name)
     with inject_bug(*injections):
-        notes = _find_violation(run_seed, pattern)
-    assert notes, f"no seed exposed the bug with a violation that matches {pattern!r}"
+        found = last_seed in SEARCH_SEEDS and _find_violation(run_seed, pattern, [last_seed])
+        found = found or _find_violation(run_seed, pattern, SEARCH_SEEDS)
+    assert found, f"no seed exposed the bug with a violation that matches {pattern!r}"
+    seed, notes = found
     assert notes[-1].startswith("simulation seed: ")
+    if os.environ.get("RIVERBEND_RECORD_SEEDS"):
+        with update_recording(_EXPOSING_SEEDS_PATH) as seeds:
+            seeds[test_name] = seed
