@@ -1,18 +1,22 @@
-"""Sends the changes that a replica applies to its children."""
+"""Sends the changes that a replica applies to its children.
+
+Each run is encoded once for all gateways, which derive their owners' inboxes and closures from it.
+"""
 
 import asyncio
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import TypeVar
+from typing import Any
+
+import msgspec
 
 from riverbend.hub import messages
 from riverbend.hub.deadlines import Deadlines
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.run import Phase, Run
-from riverbend.protocol.closures import DELIVERED, PENDING
+from riverbend.protocol.closures import PENDING
 from riverbend.protocol.encoding import encode
-from riverbend.protocol.hub_calls import EndedRun
 from riverbend.system.timers import Timer
 from riverbend.transport.rpc import Connection
 
@@ -25,7 +29,8 @@ _EMPTY_FEED_SECONDS = 0.05
 _MAX_OWNERS_AT_LEADER = 50
 # With no more open runs than this, researchers are sent to the leader too.
 _MAX_RUNS_AT_LEADER = 4
-_Item = TypeVar("_Item")
+# The owners that an item of a Feed concerns, and the encoded item.
+_EncodedItem = tuple[list[str], msgspec.Raw]
 
 
 @dataclass(slots=True, eq=False)
@@ -37,13 +42,10 @@ class Subscription:
     stalled_run_ids: list[str] = field(default_factory=list)
     sent_at: float = -math.inf
 
-    def select_items(self, items: list[tuple[_Item, list[str]]]) -> list[tuple[_Item, list[str]]]:
-        """Return each item that is for some of the subscribed owners, with those owners."""
-        return [
-            (item, list(subscribed_owners))
-            for item, owners in (items if self.owners else ())
-            if (subscribed_owners := self.owners.intersection(owners))
-        ]
+    def select_items(self, items: list[_EncodedItem]) -> list[Any]:
+        """Return the items that concern a subscribed owner."""
+        is_disjoint = self.owners.isdisjoint
+        return [item for owners, item in items if not is_disjoint(owners)] if self.owners else []
 
 
 class FeedPublisher:
@@ -66,11 +68,10 @@ class FeedPublisher:
         self._opened_runs: list[Run] = []
         self._opened_runs_sent_at = -math.inf
         self._opened_runs_timer = Timer(self.publish_opened_runs)
-        self._ended_runs: list[tuple[EndedRun, list[str]]] = []
+        self._ended_runs: list[Run] = []
         self._returned_run_ids: list[str] = []
         self._stall_timer = Timer(self.publish_changes)
         self._changed_owners: set[str] = set()
-        self._urgent_owners: set[str] = set()
         self._is_reset = False
         self._progress_time = -math.inf
 
@@ -114,15 +115,9 @@ class FeedPublisher:
             self._opened_runs.append(run)
         elif run.phase == Phase.SUPERSEDED:
             self._changed_owners.update(run.list_owners(PENDING))
-            self._ended_runs.append((EndedRun(run.sequence, run.id, None), run.owners))
+            self._ended_runs.append(run)
         elif run.phase == Phase.FINAL:
-            contributors = run.list_owners(DELIVERED)
-            self._ended_runs.append((EndedRun(run.sequence, run.id, run.closure), contributors))
-            if len(contributors) < len(run.owners):
-                # Without this closure, a resumption after a loss would give another result.
-                self._urgent_owners.update(contributors)
-                others = list(set(run.owners).difference(contributors))
-                self._ended_runs.append((EndedRun(run.sequence, run.id, None), others))
+            self._ended_runs.append(run)
             for subscription in self._watchers.pop(run.id, ()):
                 subscription.final_runs.append(run)
             if run.generation != self._state.generations.current:
@@ -171,11 +166,11 @@ class FeedPublisher:
         now, period_seconds = self._loop.time(), self._compute_period()
         is_small_network = len(self._state.owners.records) <= _MAX_OWNERS_AT_LEADER
         is_quiet = len(self._state.runs.running) <= _MAX_RUNS_AT_LEADER
-        opened_runs = [
-            (self.describe_run(run), _list_pending_owners(run))
-            for run in self._take_opened_runs(period_seconds)
-            if run.phase == Phase.RUNNING
-        ]
+        new_runs, ended_runs = self._take_opened_runs(period_seconds), self._ended_runs
+        if not any(item and item.owners for item in self._children.values()):
+            new_runs = ended_runs = []
+        opened_items = [self._encode_run(run) for run in new_runs if run.phase == Phase.RUNNING]
+        ended_items = [(run.owners, msgspec.Raw(encode(run))) for run in ended_runs]
         feed = messages.Feed(
             sent_at=now,
             owner_address=self.leader_address if is_small_network else "",
@@ -190,10 +185,9 @@ class FeedPublisher:
         for child, subscription in self._children.items():
             if subscription is None:
                 continue
-            feed.opened_runs = subscription.select_items(opened_runs)
-            feed.ended_runs = subscription.select_items(self._ended_runs)
+            feed.opened_runs = subscription.select_items(opened_items)
+            feed.ended_runs = subscription.select_items(ended_items)
             feed.changed_owners = sorted(subscription.owners & self._changed_owners)
-            feed.urgent_owners = sorted(subscription.owners & self._urgent_owners)
             feed.final_runs, subscription.final_runs = subscription.final_runs, []
             changes = (feed.opened_runs, feed.changed_owners, feed.final_runs, feed.is_reset)
             feed.stalled_run_ids, subscription.stalled_run_ids = subscription.stalled_run_ids, []
@@ -207,7 +201,6 @@ class FeedPublisher:
                 subscription.sent_at = now
                 child.send(encode(feed))
         self._changed_owners, self._ended_runs, self._is_reset = set(), [], False
-        self._urgent_owners.clear()
         self._returned_run_ids = []
 
     def describe_run(self, run: Run) -> messages.OpenedRun:
@@ -215,7 +208,7 @@ class FeedPublisher:
         expiry_time = self._deadlines.expiry_times[run.id]
         return messages.OpenedRun(run.sequence, expiry_time, run.signed, run.follows_loss)
 
-
-def _list_pending_owners(run: Run) -> list[str]:
-    is_unanswered = run.answers.count(PENDING) == len(run.owners)
-    return run.owners if is_unanswered else run.list_owners(PENDING)
+    def _encode_run(self, run: Run) -> _EncodedItem:
+        item, is_unanswered = self.describe_run(run), run.answers.count(PENDING) == len(run.owners)
+        item.owners = run.owners if is_unanswered else run.list_owners(PENDING)
+        return item.owners, msgspec.Raw(encode(item))

@@ -21,7 +21,7 @@ from riverbend.hub.state.run import Run
 from riverbend.hub.state.runs import RunEntry
 from riverbend.protocol.calls import Call
 from riverbend.protocol.encoding import Signed
-from riverbend.protocol.hub_calls import Cancellation, EndedRun, ListRuns, Outcome, Session
+from riverbend.protocol.hub_calls import Cancellation, ListRuns, Outcome, Session
 from riverbend.protocol.network_records import NetworkRecords
 from riverbend.transport.identity import Identity, RevocationList
 
@@ -92,6 +92,8 @@ class OpenedRun(msgspec.Struct, array_like=True, gc=False):
     expiry_time: float
     signed: bytes
     follows_loss: bool = False
+    # In a Feed: the owners whose answer it awaits.
+    owners: list[str] = []
 
 
 def take_page(
@@ -117,8 +119,8 @@ class Feed(_NodeMessage):
     researcher_address: str
     # The time between this machine's batches, which grows with the load.
     batch_period_seconds: float
-    # Each new run that awaits some of the subscribed owners, with those owners.
-    opened_runs: list[tuple[OpenedRun, list[str]]]
+    # The new runs that await a subscribed owner.
+    opened_runs: list[OpenedRun]
     # The subscribed owners whose session has changed, or whose inbox has other than by runs.
     changed_owners: list[str]
     # The runs that this gateway has read while they were unfinished, and that are now final.
@@ -127,10 +129,8 @@ class Feed(_NodeMessage):
     is_reset: bool
     # The runs that this gateway has read, and that now await only silent owners.
     stalled_run_ids: list[str] = []
-    # Each attempt that has ended, with the subscribed owners that get this item.
-    ended_runs: list[tuple[EndedRun, list[str]]] = []
-    # The subscribed owners for which ended_runs has a closure that excludes another owner.
-    urgent_owners: list[str] = []
+    # The attempts on a subscribed owner that are now final or superseded.
+    ended_runs: list[Run] = []
     # The runs that have got a closure of another generation. An item of final_runs may omit it.
     returned_run_ids: list[str] = []
 

@@ -3,7 +3,6 @@
 import collections
 import os
 
-from riverbend.protocol.encoding import encode
 from riverbend.protocol.hub_calls import ClosurePage, EndedRun
 
 MAX_QUEUED_BYTES = 4 * 2**20
@@ -21,9 +20,9 @@ class ClosureQueue:
         self.byte_count = 0
         self._first_number = int.from_bytes(os.urandom(7))
 
-    def add_item(self, item: EndedRun) -> None:
-        """Append item. Past MAX_QUEUED_BYTES, all items are discarded."""
-        self._items.append((item, byte_count := len(encode(item))))
+    def add_item(self, item: EndedRun, byte_count: int) -> None:
+        """Append item, whose encoding has byte_count. Past MAX_QUEUED_BYTES, discard all items."""
+        self._items.append((item, byte_count))
         self.byte_count += byte_count
         if self.byte_count > MAX_QUEUED_BYTES:
             self.discard_items()

@@ -12,10 +12,12 @@ from msgspec.structs import replace
 from riverbend.hub import messages
 from riverbend.hub.gateway.closure_queue import ClosureQueue
 from riverbend.hub.link import ReplicaLink
+from riverbend.hub.state.run import Run
 from riverbend.node.waiters import Waiters
 from riverbend.protocol import hub_calls
+from riverbend.protocol.closures import DELIVERED
 from riverbend.protocol.documents import RunDocument
-from riverbend.protocol.encoding import Signed, decode
+from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.network_records import NetworkRecords
 from riverbend.transport.identity import Identity
 
@@ -73,19 +75,13 @@ class PullStreams:
             if stream := self._streams.get(owner):
                 stream.is_stale = True
                 self._waiters.notify_key(owner)
-        for ended_run, owners in feed.ended_runs:
-            for owner in owners:
-                if stream := self._streams.get(owner):
-                    stream.closures.add_item(ended_run)
-        for owner in feed.urgent_owners:
-            if stream := self._streams.get(owner):
-                stream.has_urgent_closure = True
-                self._waiters.notify_key(owner)
+        for ended_run in feed.ended_runs:
+            self._queue_closure(ended_run)
         for stream in self._streams.values() if feed.is_reset else ():
             stream.closures.discard_items()
         changed_streams: dict[str, _Stream] = {}
-        for run, owners in feed.opened_runs:
-            for owner in owners:
+        for run in feed.opened_runs:
+            for owner in run.owners:
                 if stream := self._streams.get(owner):
                     changed_streams[owner] = stream
                     if not stream.has_more_runs:
@@ -97,6 +93,25 @@ class PullStreams:
             elif stream.last_pull_time < idle_time:
                 del self._streams[owner]
                 self._link.send_call(messages.Unsubscribe(owner))
+
+    def _queue_closure(self, run: Run) -> None:
+        """Tell each owner of run that it has ended. Only its contributors get the closure."""
+        ended_run = hub_calls.EndedRun(run.sequence, run.id, run.closure)
+        byte_count = len(encode(ended_run))
+        # Without a closure that excludes an owner, a resumption after a loss would give another
+        # result.
+        is_urgent = run.closure is not None and run.answers.count(DELIVERED) < len(run.owners)
+        for owner, answer in zip(run.owners, run.answers, strict=True):
+            if not (stream := self._streams.get(owner)):
+                continue
+            if answer != DELIVERED:
+                item = replace(ended_run, closure=None)
+                stream.closures.add_item(item, len(encode(item)))
+                continue
+            stream.closures.add_item(ended_run, byte_count)
+            if is_urgent:
+                stream.has_urgent_closure = True
+                self._waiters.notify_key(owner)
 
     async def pull_work(self, caller: Identity, call: hub_calls.PullWork) -> hub_calls.Work:
         """Answer PullWork."""
