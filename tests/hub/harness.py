@@ -29,8 +29,8 @@ def build_leader(owner):
 
 def build_confirmation(state):
     """Return the ConfirmOutcomes that a leader with state would propose."""
-    closures = [(key, wrap_document(run.build_closure())) for key, run in state.runs.closed.items()]
-    return commands.ConfirmOutcomes(STORE, closures, sorted(state.votes.tentative_outcomes))
+    signatures = [(run_id, b"") for run_id in state.runs.closed]
+    return commands.ConfirmOutcomes(STORE, signatures, sorted(state.votes.tentative_outcomes))
 
 
 def build_run(request_id, key="key", epsilon=1, datasets=DATASETS):

@@ -9,20 +9,37 @@ from riverbend.hub.batching import Batcher
 from riverbend.hub.proposals import MAX_CONCURRENT_BATCH_COUNT, BatchProposer
 from riverbend.hub.state.commands import ConfirmOutcomes, StoreSession
 from riverbend.hub.state.machine import HubState
+from riverbend.hub.state.run import Phase, Run
 from riverbend.node.store import Command
-from riverbend.protocol.encoding import Signed, encode
+from riverbend.protocol.encoding import encode
+from riverbend.protocol.merkle import build_tree
 from riverbend.system.timers import Timer
 from riverbend.transport.identity import Credentials
 
 _RETRY_SECONDS = 0.05
+# An upper bound on what one run or request adds to a ConfirmOutcomes.
+_ITEM_BYTES = 2**10
+# A Batcher splits no input, so this keeps each command below MAX_BATCH_BYTES.
+_MAX_INPUT_RUN_COUNT = 1024
 
 
 class _Confirmation(NamedTuple):
-    # The session in which the close or the outcome was read, which no later generation accepts.
+    # The session in which the closes and outcomes were read, which no later generation accepts.
     store: StoreSession
-    # The id of a run with its closure, or of a request.
-    subject_id: str
-    closure: Signed | None
+    runs: list[Run]
+    request_ids: list[str]
+
+
+def sign_closures(credentials: Credentials, runs: list[Run]) -> list[tuple[str, bytes]]:
+    """Return the id of each closed run, and the Signed.signature of its ClosureDocument."""
+    payloads = [encode(run.build_closure()) for run in runs]
+    if len(runs) <= 1:
+        signatures = [credentials.sign("closure", payload).signature for payload in payloads]
+    else:
+        root, paths = build_tree(payloads)
+        root_signature = credentials.sign("closure_root", root).signature
+        signatures = [root_signature + path for path in paths]
+    return [(run.id, signature) for run, signature in zip(runs, signatures, strict=True)]
 
 
 class OutcomeConfirmer:
@@ -53,30 +70,36 @@ class OutcomeConfirmer:
         # With its store closed, this replica may be replaying the log of an earlier generation.
         if not self._is_leader() or not self._proposer.get_incarnation():
             return
+        proposed_ids, state = self._proposed_ids, self._state
+        runs = [run for run_id, run in state.runs.closed.items() if run_id not in proposed_ids]
+        for start in range(0, len(runs), _MAX_INPUT_RUN_COUNT):
+            self._propose_confirmation(runs[start : start + _MAX_INPUT_RUN_COUNT], [])
+        for request_id in sorted(state.votes.tentative_outcomes.keys() - proposed_ids):
+            self._propose_confirmation([], [request_id])
+
+    def _propose_confirmation(self, runs: list[Run], request_ids: list[str]) -> None:
+        subject_ids = [run.id for run in runs] + request_ids
+        self._proposed_ids.update(subject_ids)
         self._batches.period_seconds = self._proposer.compute_period()
-        for run_id, run in self._state.runs.closed.items():
-            if run_id not in self._proposed_ids:
-                closure = self._credentials.sign("closure", encode(run.build_closure()))
-                self._propose_confirmation(run_id, closure)
-        for request_id in sorted(self._state.votes.tentative_outcomes.keys() - self._proposed_ids):
-            self._propose_confirmation(request_id, None)
+        confirmation = _Confirmation(self._proposer.session, runs, request_ids)
+        commit = self._batches.submit_input(confirmation, byte_count=len(subject_ids) * _ITEM_BYTES)
+        commit.add_done_callback(functools.partial(self._finish_confirmation, subject_ids))
 
-    def _propose_confirmation(self, subject_id: str, closure: Signed | None) -> None:
-        self._proposed_ids.add(subject_id)
-        confirmation = _Confirmation(self._proposer.session, subject_id, closure)
-        commit = self._batches.submit_input(confirmation, byte_count=len(encode(confirmation)))
-        commit.add_done_callback(functools.partial(self._finish_confirmation, subject_id))
-
-    def _finish_confirmation(self, subject_id: str, commit: "asyncio.Future[None]") -> None:
-        self._proposed_ids.discard(subject_id)
+    def _finish_confirmation(self, subject_ids: list[str], commit: "asyncio.Future[None]") -> None:
+        self._proposed_ids.difference_update(subject_ids)
         if not commit.cancelled():
             commit.exception()
         # The commit may have failed, or a later generation may have closed the same run meanwhile.
         self._retry_timer.schedule_after(_RETRY_SECONDS)
 
     async def _commit_batch(self, batch: list[_Confirmation]) -> list[None]:
-        current = [item for item in batch if item.store == self._proposer.session]
-        closures = [(item.subject_id, item.closure) for item in current if item.closure]
-        request_ids = [item.subject_id for item in current if not item.closure]
-        await self._commit_command(ConfirmOutcomes(self._proposer.session, closures, request_ids))
+        session, credentials = self._proposer.session, self._credentials
+        current = [item for item in batch if item.store == session]
+        # A returned closure, or another leader's signature, can end a run while it waits here.
+        runs = [run for item in current for run in item.runs if run.phase == Phase.CLOSED]
+        request_ids = [request_id for item in current for request_id in item.request_ids]
+        signatures = sign_closures(credentials, runs)
+        await self._commit_command(
+            ConfirmOutcomes(session, signatures, request_ids, credentials.certificate)
+        )
         return [None] * len(batch)

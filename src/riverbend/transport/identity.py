@@ -28,6 +28,7 @@ from nacl.signing import VerifyKey
 from OpenSSL import SSL
 
 from riverbend.protocol.encoding import Signed
+from riverbend.protocol.merkle import compute_root
 from riverbend.system.configuration import IdentityFiles
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, RiverbendError
 from riverbend.system.files import read_file, replace_file
@@ -45,6 +46,7 @@ DocumentKind = Literal[
     "receipt",
     "audit",
     "closure",
+    "closure_root",
     "membership",
     "catalog",
 ]
@@ -59,10 +61,12 @@ _SIGNER_ROLES: dict[DocumentKind, Role] = {
     "receipt": "owner",
     "audit": "owner",
     "closure": "hub",
+    "closure_root": "hub",
     "membership": "admin",
     "catalog": "researcher",
 }
 _CONTEXTS = {kind: f"riverbend/1/{kind}\0".encode() for kind in _SIGNER_ROLES}
+_SIGNATURE_BYTES = 64
 _CERTIFICATE_ERRORS = (
     ValueError,
     TypeError,
@@ -265,9 +269,14 @@ def check_signature(kind: DocumentKind, signed: Signed, signer: Identity) -> Non
     """Check the role and signature of signer, which is the verified signed.certificate."""
     if signer.role != _SIGNER_ROLES[kind]:
         raise PermissionDeniedError(f"role {signer.role} of {signer.name} cannot sign a {kind}")
+    message, signature = _CONTEXTS[kind] + signed.payload, signed.signature
+    if kind == "closure" and (path := signature[_SIGNATURE_BYTES:]):
+        # The hub signs a batch of closures at once. Each has its Merkle path after that signature.
+        message = _CONTEXTS["closure_root"] + compute_root(signed.payload, path)
+        signature = signature[:_SIGNATURE_BYTES]
     try:
         # libsodium takes 60% of OpenSSL's time, and also refuses points of small order.
-        VerifyKey(signer.public_key).verify(_CONTEXTS[kind] + signed.payload, signed.signature)
+        VerifyKey(signer.public_key).verify(message, signature)
     except CryptoError:
         raise PermissionDeniedError(f"the signature of the {kind} is invalid") from None
 

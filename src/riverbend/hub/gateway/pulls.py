@@ -96,7 +96,7 @@ class PullStreams:
 
     def _queue_closure(self, run: Run) -> None:
         """Tell each owner of run that it has ended. Only its contributors get the closure."""
-        ended_run = hub_calls.EndedRun(run.sequence, run.id, run.closure)
+        ended_run = hub_calls.EndedRun(run.sequence, run.id, run.build_signed_closure())
         byte_count = len(encode(ended_run))
         # Without a closure that excludes an owner, a resumption after a loss would give another
         # result.

@@ -60,7 +60,7 @@ class ResultReader:
 
     def _get_closure(self, run: Run) -> Signed | None:
         if run.phase != Phase.FINAL or run.closure:
-            return run.closure
+            return run.build_signed_closure()
         assert run.generation == 0
         return self._credentials.sign("closure", encode(run.build_closure()))
 

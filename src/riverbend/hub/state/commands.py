@@ -151,9 +151,11 @@ class ApplyBatch(FencedCommand, frozen=True):
 class ConfirmOutcomes(FencedCommand, frozen=True):
     """Make closes and tentative outcomes final, which the proposer knows to be committed."""
 
-    # (run id, signed ClosureDocument)
-    closures: list[tuple[Name, Signed]]
+    # (run id, the Signed.signature of its ClosureDocument)
+    signatures: list[tuple[Name, bytes]]
     request_ids: list[Name]
+    # That of the signatures.
+    certificate: bytes = b""
 
 
 class OpenStore(Command, frozen=True):

@@ -159,10 +159,10 @@ class HubState:
             case commands.ApplyBatch():
                 return self._apply_batch(command)
             case commands.ConfirmOutcomes():
-                for run_id, closure in command.closures:
+                for run_id, signature in command.signatures:
                     if run := self.runs.closed.get(run_id):
                         self.results.announce_closure(run)
-                    self.verdicts.finalize_run(run_id, closure)
+                        self.verdicts.finalize_run(run, command.certificate, signature)
                 for request_id in command.request_ids:
                     self.votes.confirm_outcome(request_id)
             case commands.StartSession():

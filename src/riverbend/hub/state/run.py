@@ -11,7 +11,7 @@ import msgspec
 
 from riverbend.hub.blobs.format import Item
 from riverbend.protocol.closures import DELIVERED, ClosureDocument, derive_final_state
-from riverbend.protocol.encoding import Count, Signed, decode
+from riverbend.protocol.encoding import Count, Signed, decode, encode
 from riverbend.protocol.hub_calls import RunState
 
 
@@ -94,7 +94,8 @@ class Run(msgspec.Struct, array_like=True, gc=False):
     commitments: list[bytes] = []
     publication_ids: list[str] = []
     opened_at: ClockReading = ClockReading()
-    # The signed ClosureDocument of a final run. One of generation 0 is signed when it is read.
+    # The signed ClosureDocument of a final run. One of generation 0 is signed when it is read. Its
+    # payload is empty unless it was returned, or signed before format 6; see build_signed_closure.
     closure: Signed | None = None
     is_resumed: bool = False
     # False once a known loss may have taken a closure of this attempt.
@@ -150,3 +151,9 @@ class Run(msgspec.Struct, array_like=True, gc=False):
             publication_ids=self.publication_ids or [""] * len(self.owners),
             charges=self.charges,
         )
+
+    def build_signed_closure(self) -> Signed | None:
+        """Return closure with its payload. So the encoding of build_closure must never change."""
+        if not self.closure or self.closure.payload:
+            return self.closure
+        return msgspec.structs.replace(self.closure, payload=encode(self.build_closure()))

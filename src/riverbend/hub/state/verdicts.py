@@ -108,8 +108,7 @@ class VerdictRule:
             for owner in run.list_owners(PENDING):
                 self._runs.record_answer(run, owner, "deadline")
 
-    def finalize_run(self, run_id: str, closure: Signed) -> None:
-        """Store the first signed closure of a run that this generation has closed."""
-        if run := self._runs.closed.get(run_id):
-            run.closure = closure
-            self._runs.apply_event(run, Event.SIGN)
+    def finalize_run(self, run: Run, certificate: bytes, signature: bytes) -> None:
+        """Store the signature of the closure of a run that this generation has closed."""
+        run.closure = Signed(b"", certificate, signature)
+        self._runs.apply_event(run, Event.SIGN)
