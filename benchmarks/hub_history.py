@@ -27,7 +27,7 @@ from riverbend.consensus.snapshots import MAX_RETAINED_LOG_BYTES
 from riverbend.consensus.state_storage import StateStorage
 from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.hub.blobs.files import BlobFiles
-from riverbend.hub.blobs.format import BlobBuilder, Extent, Item
+from riverbend.hub.blobs.format import BlobBuilder, Extent
 from riverbend.hub.state.run import Run
 from riverbend.protocol.budgets import BudgetStatus, Policy
 from riverbend.protocol.documents import RunDocument
@@ -87,7 +87,7 @@ def _write_archives(directory: Path, cluster: LocalCluster, run_count: int) -> l
     for start in range(1, run_count + 1, _RUNS_PER_ARCHIVE):
         builder = BlobBuilder(random.getrandbits(62))
         for index in range(start, start + _RUNS_PER_ARCHIVE):
-            partials: list[Item | None] = [builder.add_item(partial) for _ in owners]
+            partials = tuple(builder.add_item(partial) for _ in owners)
             fields = (index, _hash_number(index)[32:], document.researcher, signed, 0, 30_000, 0)
             records.append(builder.add_item(encode(Run(*fields, owners, answers, partials))))
         BlobFiles(directory).write_chunk(builder.blob_id, 0, builder.build_content())

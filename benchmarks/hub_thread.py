@@ -32,7 +32,7 @@ from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.provisioning import ClusterSettings
 from riverbend.hub import messages
 from riverbend.hub.blobs.format import BlobBuilder
-from riverbend.hub.gateway.reports import move_items, split_report
+from riverbend.hub.gateway.reports import pack_input
 from riverbend.hub.node import HubNode
 from riverbend.hub.state import commands
 from riverbend.node.base import GC_THRESHOLDS, get_unix_milliseconds
@@ -46,7 +46,7 @@ from tests.hub.harness import build_endorsement, build_leader, build_run
 from tests.owner.state_harness import build_request
 
 _HOSPITALS_PER_RUN = 12
-_REQUEST_COUNT, _RESEARCHER_COUNT = 8, 400
+_REQUEST_COUNT, _RESEARCHER_COUNT = 2, 400
 
 
 class _Gateway:
@@ -101,12 +101,12 @@ class _Workload:
             report = hub_calls.Report(
                 self._sessions[owner], self._report_counts[owner], budgets=budgets, **fields
             )
-            reports.append(move_items(builder, split_report(owner, report)))
+            reports.append(pack_input(builder, (owner, report)))
         name = self._node.config.name
         incarnations = {name: self._node.state.blobs.get_store(name).incarnation}
         blob = commands.StoredBlob(builder.blob_id, 2**18, [name], incarnations, 1)
-        group = encode(commands.ReportGroup(blob, reports))
-        return _encode_call(messages.CommitReports(group, False))
+        group = encode(commands.ReportGroup(blob, reports, builder.item_count))
+        return _encode_call(messages.CommitReports(group))
 
     async def connect_owners(self) -> None:
         """Sync and subscribe every hospital, and integrate the requests."""

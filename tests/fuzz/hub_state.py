@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from riverbend.hub import messages
 from riverbend.hub.blobs.archives import write_archive
 from riverbend.hub.blobs.format import BlobBuilder, Extent, unpack_item
-from riverbend.hub.gateway.reports import move_items, split_report
+from riverbend.hub.gateway.reports import pack_input
 from riverbend.hub.gateway.returns import verify_record
 from riverbend.hub.listings import Listings
 from riverbend.hub.state import commands
@@ -190,7 +190,9 @@ def generate_return(rng, holder):
     absence = "deadline" if run.phase == Phase.FINAL else "pending"
     run.answers = [rng.choice(["delivered", absence]) for _ in run.owners]
     choices = [b"p", None] if run.phase == Phase.FINAL else [b"p"]
-    run.partials = [rng.choice(choices) if item == "delivered" else None for item in run.answers]
+    run = run.replace_partials(
+        rng.choice(choices) if item == "delivered" else None for item in run.answers
+    )
     if run.phase == Phase.FINAL:
         run.generation = rng.randrange(3)
         run.closure = wrap_document(run.build_closure())
@@ -259,12 +261,13 @@ def build_command(value, pair, blobs, due_run_ids=()):
             decode(signed.payload, MembershipDocument)
     batch = commands.ApplyBatch(STORE, pair.index + 1, list(due_run_ids))
     if isinstance(value, OwnerReport):
-        value = split_report(value.owner, value.report)
-    if isinstance(value, commands.LoggedReport | commands.LoggedReturn):
+        value = value.owner, value.report
+    if isinstance(value, tuple | commands.LoggedReturn):
         builder = blobs.create_builder(may_extend=True)
-        logged = move_items(builder, value)
+        logged = pack_input(builder, value)
         blob = blobs.store_chunk(builder) if builder.item_count else None
-        return replace(batch, report_groups=[encode(commands.ReportGroup(blob, [logged]))])
+        group = commands.ReportGroup(blob, [logged], builder.item_count)
+        return replace(batch, report_groups=[encode(group)])
     if isinstance(value, Submission):
         run = decode(value.run.payload, RunDocument)
         if not pair.state.requests.find_state(run.request_id):

@@ -2,6 +2,7 @@
 
 import itertools
 
+from riverbend.hub.gateway.reports import pack_report
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import HubState
 from riverbend.migrations import hub_schema
@@ -92,11 +93,10 @@ class HubHarness:
         self.open_session(owner)
         return self.report(owner, is_complete=True, ledger_origin=b"origin", **fields)
 
-    def build_report(self, owner, **fields):
+    def build_report(self, owner, store_item=bytes, **fields):
         number = self.state.owners.records[owner].report_number + 1
         report = Report(**{"session": self.sessions[owner], "number": number} | fields)
-        partials = [answer.partial or None for answer in report.answers]
-        return commands.LoggedReport(owner, report, None, partials)
+        return pack_report(owner, report, store_item)
 
     def report(self, owner, **fields):
         group = commands.ReportGroup(None, [self.build_report(owner, **fields)])

@@ -38,7 +38,7 @@ def test_the_first_answer_is_final_also_after_a_restart(hub):
     assert hub.answer("b", run, partial=b"late") == Outcome.REFUSED
     status = hub.get_run(run)
     assert (status.phase, status.answers) == (Phase.CLOSED, ["delivered", "deadline"])
-    assert status.partials == [b"first", None]
+    assert status.partials == (b"first", None)
 
 
 @pytest.mark.parametrize("reason", ["delivered", "pending"])
@@ -92,12 +92,13 @@ def build_blob(blob_id):
     return commands.StoredBlob(blob_id, 100, [STORE.name], {STORE.name: 1}, 1)
 
 
-def build_group(hub, run):
+def build_group(hub, run, blob=None):
     """Return the reports of both owners, whose partials are in blob 7."""
-    reports = [hub.build_report(owner, answers=[Answer(run.id)]) for owner in "ab"]
-    for offset, report in enumerate(reports):
-        report.partials[0] = Extent(7, offset, 1)
-    return encode(commands.ReportGroup(build_blob(7), reports))
+    blob = blob or build_blob(7)
+    extents = iter([Extent(7, blob.start_offset + offset, 1) for offset in range(2)])
+    answers = [Answer(run.id, partial=b"p")]
+    reports = [hub.build_report(name, lambda _: next(extents), answers=answers) for name in "ab"]
+    return encode(commands.ReportGroup(blob, reports, 2))
 
 
 def test_a_refused_envelope_is_marked_for_erasure_and_a_repeated_batch_erases_nothing(hub):
@@ -136,12 +137,8 @@ def test_an_archived_run_keeps_its_id_and_its_verdicts_and_releases_its_blob(hub
 
 def test_a_blob_grows_only_at_its_end_and_a_lost_tail_spares_the_earlier_runs(hub):
     def apply_chunk(run, start_offset):
-        reports = [hub.build_report(owner, answers=[Answer(run.id)]) for owner in "ab"]
-        for offset, report in enumerate(reports, start_offset):
-            report.partials[0] = Extent(7, offset, 1)
         blob = commands.StoredBlob(7, start_offset + 100, [], {STORE.name: 1}, 1, start_offset)
-        group = encode(commands.ReportGroup(blob, reports))
-        return hub.apply_batch(report_groups=[group]).report_groups[0]
+        return hub.apply_batch(report_groups=[build_group(hub, run, blob)]).report_groups[0]
 
     first, second = hub.admit_run("first"), hub.admit_run("second")
     apply_chunk(first, 0)

@@ -15,7 +15,6 @@ from riverbend.hub.request_api import RequestApi
 from riverbend.hub.state import verdicts, votes
 from riverbend.hub.state.attempts import AttemptTable
 from riverbend.hub.state.blobs import BlobTable
-from riverbend.hub.state.commands import LoggedReport
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.owners import OwnerTable
 from riverbend.hub.state.runs import RunTable
@@ -55,11 +54,10 @@ def _overlook_orphan_chunks(collect_garbage, maintenance, sizes):
     return collect_garbage(maintenance, sizes)
 
 
-def _skip_report_numbers(apply_report, state, logged, adopted_items):
-    if isinstance(logged, LoggedReport):
-        record = state.owners.get_session(logged.owner, logged.report.session)
-        record.report_number = max(record.report_number, logged.report.number - 1)
-    return apply_report(state, logged, adopted_items)
+def _skip_report_numbers(apply_report, state, logged, refused_items):
+    record = state.owners.get_session(logged.owner, logged.session)
+    record.report_number = max(record.report_number, logged.number - 1)
+    return apply_report(state, logged, refused_items)
 
 
 def _accept_any_session(get_session, owners, owner, session):

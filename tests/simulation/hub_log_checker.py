@@ -80,7 +80,7 @@ class HubLogChecker:
             elif isinstance(outcomes, RiverbendError):
                 self._observe_refused_report(logged, outcomes)
             else:
-                self._observe_report(logged.owner, logged.report)
+                self._observe_report(logged.owner, logged)
                 reports.append((logged, outcomes))
         self._checker.requests.observe_hub_state(state)
         if not isinstance(result, RiverbendError):
@@ -91,7 +91,7 @@ class HubLogChecker:
             if entry := state.runs.find_entry(run_id):
                 self._observe_run(run_id, entry, isinstance(command, commands.ConfirmOutcomes))
         for logged, outcomes in reports:
-            for row in zip(logged.report.answers, logged.partials, outcomes, strict=True):
+            for row in zip(logged.run_ids, logged.answers, outcomes, strict=True):
                 self._check_verdict(logged.owner, *row, decided_ids, state)
         for blob in blob_checker.list_refused_blobs(command, result):
             self._observe_refused_blob(blob)
@@ -166,11 +166,11 @@ class HubLogChecker:
             self._path_counts["reference to a blob that a replaced disk had"] += 1
 
     def _observe_refused_report(self, logged, error):
-        owner, has_partial = logged.owner, any(logged.partials)
+        owner, has_partial = logged.owner, bytes in map(type, logged.answers)
         if isinstance(error, ConflictError):
             self._path_counts["report fenced"] += 1
             self._path_counts["report fenced after its blob was synced"] += has_partial
-            loss_count = self._session_loss_counts.get((owner, logged.report.session))
+            loss_count = self._session_loss_counts.get((owner, logged.session))
             if has_partial and loss_count not in (None, self._checker.losses.counts[owner]):
                 path = "report of a restored hospital fenced after its blob was synced"
                 self._path_counts[path] += 1
@@ -188,13 +188,12 @@ class HubLogChecker:
         if report.number > last_number:
             self._report_numbers[owner, report.session] = report.number
             self.overtaken_owners.discard(owner)
-        if report.is_complete:
+        if report.changes and report.changes.is_complete:
             self.synced_owners.add(owner)
 
-    def _check_verdict(self, owner, answer, partial, outcome, decided_ids, state):
+    def _check_verdict(self, owner, run_id, answer, outcome, decided_ids, state):
         """decided_ids are the runs that were open or final before the command."""
         self._path_counts[f"verdict {outcome.name}"] += 1
-        run_id = answer.run_id
         if outcome == Outcome.ACCEPTED:
             assert (run_id, owner) in self.accepted_commitments, (
                 "a verdict accepts an excluded owner"
@@ -207,9 +206,12 @@ class HubLogChecker:
                 attempt.refused_owners.add(owner)
             else:
                 is_excluded = any(owner not in names for names in self.closures[run_id].values())
-            assert is_excluded or answer.decline_reason, "a verdict refuses an included owner"
+            is_decline = isinstance(answer, commands.Decline)
+            assert is_excluded or is_decline, "a verdict refuses an included owner"
             is_archived = blob_checker.is_archived(state.runs.find_entry(run_id))
-            self._path_counts["claim refused after its blob was synced"] += bool(partial)
+            self._path_counts["claim refused after its blob was synced"] += isinstance(
+                answer, bytes
+            )
             self._path_counts["claim on an archived run refused"] += is_archived
 
     # Runs
@@ -278,7 +280,7 @@ class HubLogChecker:
             elif answer == DELIVERED:
                 assert owner not in attempt.refused_owners, "a refused claim was accepted"
                 assert is_new or owner in self.synced_owners, "an unsynced owner has delivered"
-                commitment = run.commitments[run.owners.index(owner)]
+                commitment = run.get_delivery(owner).commitment
                 if commitment:
                     self.accepted_commitments[run.id, owner] = commitment
                 self._checker.losses.add_partial_holder(run.id, owner, HUB_GROUP)

@@ -216,7 +216,7 @@ class GatewayApi:
         return Listings(self._state).list_runs(call.researcher, call.listing)
 
     async def _commit_reports(self, _caller: Identity, call: messages.CommitReports) -> object:
-        results = await self._proposer.commit_reports(call.group, call.is_urgent)
+        results = await self._proposer.commit_reports(call.group)
         return [
             encode_error(item) if isinstance(item, RiverbendError) else item for item in results
         ]

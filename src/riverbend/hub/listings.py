@@ -302,11 +302,12 @@ class Listings:
         before = self._find_own_run(researcher, call.before) if call.before else 2**62
         request_filter = "request = (SELECT sequence FROM requests WHERE id = :request_id)"
         rows = self._state.store.execute(
-            "SELECT title, record, blob_id, offset, length FROM runs"
+            "SELECT title, runs.id, shown_attempt, record, blob_id, offset, length FROM runs"
             " LEFT JOIN run_records ON run_records.attempt = shown_attempt"
             " LEFT JOIN closures ON closures.attempt = shown_attempt"
             " JOIN requests ON requests.sequence = request WHERE researcher = :name"
-            " AND runs.sequence < :last AND (record NOT NULL OR blob_id NOT NULL)"
+            " AND runs.sequence < :last"
+            " AND (closures.attempt IS NULL OR record NOT NULL OR blob_id NOT NULL)"
             f" AND {request_filter if call.request_id else 1}"
             " AND (:fingerprint IS NULL OR fingerprint = :fingerprint)"
             " ORDER BY runs.sequence DESC LIMIT :limit",
@@ -315,8 +316,11 @@ class Listings:
         page: list[tuple[str, Item]] = []
         byte_count = 0
         with contextlib.closing(rows):
-            for title, record, *location in rows:
-                page.append((title, record or Extent(*location)))
+            for title, run_id, sequence, record, *location in rows:
+                # The table may lack the record of an unfinished attempt, or have an earlier one.
+                run = self._state.runs.unfinished.get(run_id)
+                is_unfinished = run is not None and run.sequence == sequence
+                page.append((title, encode(run) if is_unfinished else record or Extent(*location)))
                 if (byte_count := byte_count + count_row_bytes(page[-1])) >= RUN_PAGE_BYTES:
                     break
         return page

@@ -215,10 +215,9 @@ class RequireZcdp(Call[None], frozen=True):
 
 
 class CommitReports(Call[list[list[Outcome] | EncodedError]], frozen=True):
-    """Apply an encoded ReportGroup. is_urgent shortens its wait for a batch."""
+    """Apply an encoded ReportGroup."""
 
     group: bytes
-    is_urgent: bool
 
 
 class CommitSession(Call[Session], frozen=True):

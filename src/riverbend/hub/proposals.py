@@ -93,12 +93,11 @@ class BatchProposer:
         )
         return results
 
-    async def commit_reports(
-        self, encoded_group: bytes, is_urgent: bool
-    ) -> list[list[Outcome] | RiverbendError]:
+    async def commit_reports(self, encoded_group: bytes) -> list[list[Outcome] | RiverbendError]:
         """Commit a ReportGroup, and return the result of each report."""
+        # The group has waited for a period at its gateway already.
         results: list[list[Outcome] | RiverbendError] = await self._batches.submit_input(
-            encoded_group, is_urgent, len(encoded_group)
+            encoded_group, is_urgent=True, byte_count=len(encoded_group)
         )
         return results
 

@@ -27,9 +27,9 @@ async def write_archive(link: ReplicaLink, store: BlobStore) -> bool:
     runs = []
     for run in plan.runs:
         extents: list[Item | None] = [
-            builder.add_item(content) if (content := next(contents)) else None for _ in run.partials
+            builder.add_item(content) if (content := next(contents)) else None for _ in run.owners
         ]
-        record = builder.add_item(encode(msgspec.structs.replace(run, partials=extents)))
+        record = builder.add_item(encode(run.replace_partials(extents)))
         runs.append(commands.ArchivedRun(run.sequence, record))
     receipts = [item for _, _, item in plan.receipts]
     pages: dict[str, list[tuple[int, msgspec.Raw]]] = collections.defaultdict(list)

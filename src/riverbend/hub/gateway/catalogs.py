@@ -1,7 +1,5 @@
 """The publication of a catalog's run, and the only reads of another researcher's run."""
 
-from msgspec.structs import replace
-
 from riverbend.hub import messages
 from riverbend.hub.blobs.store import BlobStore
 from riverbend.hub.gateway.requests import RequestCache
@@ -68,7 +66,7 @@ class CatalogApi:
         if missing_owners := sorted(owners.intersection(run.list_missing_owners())):
             raise build_loss_error(run_id, missing_owners, found.awaited_owners)
         pairs = zip(run.owners, run.partials, strict=True)
-        return replace(run, partials=[item if owner in owners else None for owner, item in pairs])
+        return run.replace_partials(item if owner in owners else None for owner, item in pairs)
 
     async def publish_catalog(self, caller: Identity, call: PublishCatalog) -> None:
         """Answer PublishCatalog."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -11,10 +12,20 @@ from riverbend.hub.blobs.format import BlobBuilder, Item, get_item_length
 from riverbend.hub.blobs.store import BlobStore
 from riverbend.hub.gateway.uploads import UploadStore
 from riverbend.hub.link import ReplicaLink, decode_errors
-from riverbend.hub.state.commands import LoggedReport, LoggedReturn, ReportGroup, StartSession
+from riverbend.hub.state.commands import (
+    Decline,
+    LoggedAnswer,
+    LoggedReport,
+    LoggedReturn,
+    ReportGroup,
+    StartSession,
+)
+from riverbend.hub.state.run import Delivery
 from riverbend.protocol import hub_calls
+from riverbend.protocol.closures import DELIVERED, PENDING
+from riverbend.protocol.documents import get_owner
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
-from riverbend.protocol.hub_calls import Outcome, Report
+from riverbend.protocol.hub_calls import Answer, Outcome, Report
 from riverbend.protocol.uploads import UploadSlice
 from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.transport.identity import Identity
@@ -22,48 +33,72 @@ from riverbend.transport.identity import Identity
 _MAX_RECEIPTS_PER_PAGE = 1000
 _RECEIPT_PAGE_BYTES = 4 * 2**20
 _MAX_INLINE_BYTES = 2**16
-_Logged = LoggedReport | LoggedReturn
+# An owner with its report, or returned records with their contents.
+GroupInput = tuple[str, Report] | LoggedReturn
 # The commit of a batch, and the index of one report in it.
 _PendingCommit = tuple["asyncio.Task[list[list[Outcome] | RiverbendError]]", int]
 
 
-def split_report(owner: str, report: Report) -> LoggedReport:
-    """Return report with its receipt and partials as separate items."""
-    partials: list[Item | None] = [answer.partial or None for answer in report.answers]
-    answers = [replace(answer, partial=b"", padding=b"") for answer in report.answers]
-    receipt = encode(report.receipt) if report.receipt else None
-    return LoggedReport(owner, replace(report, receipt=None, answers=answers), receipt, partials)
+def _pack_answer(answer: Answer, store_item: Callable[[bytes], Item]) -> LoggedAnswer:
+    if reason := answer.decline_reason:
+        return Decline("declined" if reason in (PENDING, DELIVERED) else reason)
+    if not answer.partial:
+        return None
+    fields = (answer.commitment, answer.publication_id, answer.charge)
+    return encode(Delivery(store_item(answer.partial), *fields))
 
 
-def move_items(builder: BlobBuilder, logged: _Logged) -> _Logged:
-    """Add the contents in logged to builder, and return a copy with their locations."""
-
-    def move_item(item: Item | None) -> Item | None:
-        return builder.add_item(item) if isinstance(item, bytes) else item
-
-    if isinstance(logged, LoggedReturn):
-        runs = [
-            replace(item, run=replace(item.run, partials=list(map(move_item, item.run.partials))))
-            for item in logged.runs
-        ]
-        return replace(logged, runs=runs)
+def pack_report(owner: str, report: Report, store_item: Callable[[bytes], Item]) -> LoggedReport:
+    """Return what the replicas need of report. store_item returns the location of a content."""
+    answers = [_pack_answer(answer, store_item) for answer in report.answers]
+    receipt: Item | None = encode(report.receipt) if report.receipt else None
     # The receipt of a decision or a policy is too small to be worth a blob.
-    if not any(logged.partials) and get_item_length(logged.receipt) <= _MAX_INLINE_BYTES:
-        return logged
-    partials = list(map(move_item, logged.partials))
-    return replace(logged, partials=partials, receipt=move_item(logged.receipt))
+    if isinstance(receipt, bytes) and (
+        len(receipt) > _MAX_INLINE_BYTES or bytes in map(type, answers)
+    ):
+        receipt = store_item(receipt)
+    changes = (report.endorsements, report.vetoes, report.schemas, report.publication_ids)
+    has_changes = any(changes) or report.is_complete
+    return LoggedReport(
+        owner,
+        report.session,
+        report.number,
+        report.records_version,
+        report.load,
+        report.first_position,
+        (report.loss_position, report.loss_hash)
+        if report.loss_position or report.loss_hash
+        else None,
+        encode(receipt) if receipt else None,
+        [answer.run_id for answer in report.answers],
+        answers,
+        {item.dataset: encode(item) for item in report.budgets if get_owner(item.dataset) == owner},
+        replace(report, receipt=None, answers=[], budgets=[]) if has_changes else None,
+    )
 
 
-def _is_urgent(logged: _Logged) -> bool:
+def pack_input(builder: BlobBuilder, value: GroupInput) -> LoggedReport | LoggedReturn:
+    """Add the contents in value to builder, and return the rest with their locations."""
+    if not isinstance(value, LoggedReturn):
+        return pack_report(*value, builder.add_item)
+    runs = []
+    for returned in value.runs:
+        partials = (
+            builder.add_item(item) if isinstance(item, bytes) else item
+            for item in returned.run.partials
+        )
+        runs.append(replace(returned, run=returned.run.replace_partials(partials)))
+    return replace(value, runs=runs)
+
+
+def _is_urgent(report: Report) -> bool:
     """Return whether an owner has more debits, held or queued, than its escrow window lets it send.
 
     The owner's throughput is then bound by the time until this report's reply.
     """
-    if not isinstance(logged, LoggedReport):
-        return False
     # Under a window of 0, the report with an envelope follows no new debit and has no budgets.
-    return logged.report.load.serial_run_count > 0 or any(
-        item.held > item.policy.get_escrow_window() for item in logged.report.budgets
+    return report.load.serial_run_count > 0 or any(
+        item.held > item.policy.get_escrow_window() for item in report.budgets
     )
 
 
@@ -75,7 +110,7 @@ class ReportApi:
         self._store = store
         self._uploads = UploadStore()
         # One chunk is written at a time, and the commits of earlier ones overlap with it.
-        self._reports: Batcher[_Logged, _PendingCommit] = Batcher(
+        self._reports: Batcher[GroupInput, _PendingCommit] = Batcher(
             self._write_reports, 0, max_concurrent_count=1
         )
         link.handlers[messages.Feed].append(self._handle_feed)
@@ -88,7 +123,9 @@ class ReportApi:
         """Answer Report."""
         owner = caller.group
         answers = [self._uploads.resolve_answer(owner, answer) for answer in call.answers]
-        outcomes = await self.commit_input(split_report(owner, replace(call, answers=answers)))
+        outcomes = await self.commit_input(
+            (owner, replace(call, answers=answers)), _is_urgent(call)
+        )
         self._uploads.delete_uploads(owner, call.answers)
         return outcomes
 
@@ -96,36 +133,34 @@ class ReportApi:
         """Answer UploadSlice."""
         return self._uploads.add_slice(caller.group, call)
 
-    async def commit_input(self, logged: _Logged) -> list[Outcome]:
-        """Store the contents in logged, and commit the rest."""
+    async def commit_input(self, value: GroupInput, is_urgent: bool = False) -> list[Outcome]:
+        """Store the contents in value, and commit the rest."""
         try:
-            result = await self._attempt_commit(logged)
+            result = await self._attempt_commit(value, is_urgent)
         except UnavailableError:
             # Usually a blob could not be extended, and the second attempt starts another.
-            result = await self._attempt_commit(logged)
+            result = await self._attempt_commit(value, is_urgent)
         if isinstance(result, RiverbendError):
             raise result
         return result
 
-    async def _attempt_commit(self, logged: _Logged) -> list[Outcome] | RiverbendError:
-        commit, index = await self._reports.submit_input(
-            logged, _is_urgent(logged), len(encode(logged))
-        )
+    async def _attempt_commit(
+        self, value: GroupInput, is_urgent: bool
+    ) -> list[Outcome] | RiverbendError:
+        commit, index = await self._reports.submit_input(value, is_urgent, len(encode(value)))
         return (await commit)[index]
 
-    async def _write_reports(self, batch: list[_Logged]) -> list[_PendingCommit]:
+    async def _write_reports(self, batch: list[GroupInput]) -> list[_PendingCommit]:
         builder = self._store.create_builder(may_extend=True)
-        reports = [move_items(builder, logged) for logged in batch]
+        reports = [pack_input(builder, value) for value in batch]
         blob = await self._store.write_chunk(builder) if builder.item_count else None
-        is_urgent = any(map(_is_urgent, batch))
-        commit = asyncio.create_task(self._commit_group(ReportGroup(blob, reports), is_urgent))
+        group = ReportGroup(blob, reports, builder.item_count)
+        commit = asyncio.create_task(self._commit_group(group))
         return [(commit, index) for index in range(len(batch))]
 
-    async def _commit_group(
-        self, group: ReportGroup, is_urgent: bool
-    ) -> list[list[Outcome] | RiverbendError]:
+    async def _commit_group(self, group: ReportGroup) -> list[list[Outcome] | RiverbendError]:
         try:
-            results = await self._link.call(messages.CommitReports(encode(group), is_urgent))
+            results = await self._link.call(messages.CommitReports(encode(group)))
         except UnavailableError:
             if group.blob:
                 self._store.close_blob(group.blob.id)

@@ -13,7 +13,7 @@ from riverbend.hub.state.run import Phase, Run
 from riverbend.hub.state.runs import FinalAttempt, RunEntry
 from riverbend.node.service import LargeReply
 from riverbend.protocol import hub_calls
-from riverbend.protocol.closures import DELIVERED, PENDING, RunRecord
+from riverbend.protocol.closures import PENDING, RunRecord
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.system.errors import ConflictError, NotFoundError, RiverbendError, UnavailableError
 from riverbend.system.tracing import record_step
@@ -99,7 +99,8 @@ class ResultReader:
     ) -> LargeReply:
         """Return the RunStatus of run, whose partials are read once the connection has room."""
         has_result = run.phase == Phase.FINAL or is_provisional
-        items = run.partials if has_result and not omits_partials else []
+        deliveries = run.list_deliveries()
+        items = [item.partial for item in deliveries] if has_result and not omits_partials else []
         if has_result:
             record_step("closed", [run.id])
         answers = run.answers
@@ -119,8 +120,8 @@ class ResultReader:
                 closure=self._get_closure(run),
                 may_resume=run.phase == Phase.INTERRUPTED and run.may_resume,
                 other_generations=other_generations,
-                publication_ids=run.publication_ids or [""] * len(answers),
-                charges=run.charges,
+                publication_ids=[item.publication_id for item in deliveries],
+                charges=[item.charge for item in deliveries] if run.generation else [],
                 missing_owners=run.list_missing_owners() if omits_partials else [],
                 is_provisional=is_provisional,
                 loss_digest=loss_digest,
@@ -155,7 +156,6 @@ class ResultReader:
             run = decode(content, Run) if content else None
         if run is None or owner not in run.owners:
             return None
-        index, partials = run.get_owner_index(owner), []
-        if with_partials and run.answers[index] == DELIVERED:
-            partials = list(filter(None, await self._store.read_items([run.partials[index]])))
+        items = [run.get_delivery(owner).partial] if with_partials else []
+        partials = list(filter(None, await self._store.read_items(items)))
         return RunRecord(cast(Signed, msgspec.Raw(run.signed)), self._get_closure(run), partials)

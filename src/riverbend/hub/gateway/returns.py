@@ -11,7 +11,7 @@ from riverbend.hub.gateway.reports import ReportApi
 from riverbend.hub.gateway.requests import RequestCache
 from riverbend.hub.link import ReplicaLink
 from riverbend.hub.state import commands
-from riverbend.hub.state.run import Phase, Run
+from riverbend.hub.state.run import Delivery, Phase, Run
 from riverbend.hub.state.verdicts import build_run
 from riverbend.hub.state.votes import DecisionRecord
 from riverbend.node.base import get_unix_milliseconds
@@ -94,8 +94,10 @@ def verify_record(credentials: Credentials, record: RunRecord) -> commands.Retur
         closure = decode_closure(record.closure, record.run)
         run.phase, run.closure, run.generation = Phase.FINAL, record.closure, closure.generation
         run.admitted_at, run.is_resumed = closure.admitted_at, closure.is_resumed
-        run.answers, run.commitments = closure.answers, closure.commitments
-        run.publication_ids, run.charges = closure.publication_ids, closure.charges
+        run.answers = closure.answers
+        run.set_deliveries(
+            run.partials, closure.commitments, closure.publication_ids, closure.charges
+        )
     for encoded in record.partials:
         _add_partial(verifier, run, encoded, record)
     return commands.ReturnedRun(run, document.request_id, admission.fingerprint, is_signer_revoked)
@@ -110,14 +112,13 @@ def _add_partial(verifier: Verifier, run: Run, encoded: bytes, record: RunRecord
     is_for_run = owner in run.owners and partial.run_digest == run.compute_digest()
     if partial.owner != owner or not is_for_run:
         raise PermissionDeniedError(f"the partial of {owner} does not answer run {run.id}")
-    index = run.get_owner_index(owner)
     if not run.closure:
-        run.answers[index], run.commitments[index] = DELIVERED, partial.commitment
-        run.publication_ids[index], run.charges[index] = record.publication_id, record.charge
-    is_listed = matches_commitment(run.commitments[index], partial.commitment)
-    if run.answers[index] != DELIVERED or not is_listed:
+        delivery = Delivery(None, partial.commitment, record.publication_id, record.charge)
+        run.set_answer(owner, DELIVERED, delivery)
+    is_listed = matches_commitment(run.get_delivery(owner).commitment, partial.commitment)
+    if run.get_answer(owner) != DELIVERED or not is_listed:
         raise PermissionDeniedError(f"the closure of run {run.id} lacks the partial of {owner}")
-    run.partials[index] = encoded
+    run.set_partial(owner, encoded)
 
 
 class ReturnApi:

@@ -3,12 +3,12 @@
 import msgspec
 
 from riverbend.hub.blobs.format import Extent, Item
-from riverbend.hub.state.run import ClockReading, Run
+from riverbend.hub.state.run import ClockReading, Run, decode_deliveries
 from riverbend.node.store import Command, StoreRevocations
 from riverbend.protocol.documents import RunDocument, get_owner
-from riverbend.protocol.encoding import Count, Name, Signed, encode
+from riverbend.protocol.encoding import Count, Name, Signed, decode_union, encode
 from riverbend.protocol.fits import is_counted_run
-from riverbend.protocol.hub_calls import CancellationCause, Report
+from riverbend.protocol.hub_calls import CancellationCause, OwnerLoad, Report
 from riverbend.protocol.network_records import Departure
 from riverbend.protocol.reservations import EpsilonTotals
 from riverbend.transport.identity import Identity, RevocationList
@@ -94,17 +94,44 @@ class Admission(_Record, frozen=True):
         )
 
 
+class Decline(_Record, frozen=True):
+    """An owner's reason for giving no partial, which is neither PENDING nor DELIVERED."""
+
+    reason: str
+
+
+# An encoded Delivery, a decline, or None for a query.
+LoggedAnswer = bytes | Decline | None
+
+
 class LoggedReport(_Record, frozen=True, tag=1):
-    """A report without its receipt and partials. partials is parallel to report.answers."""
+    """A Report as its gateway has packed it. A replica stores the bytes without decoding them."""
 
     owner: Name
-    report: Report
-    receipt: Item | None
-    partials: list[Item | None]
+    # The next five are as in Report.
+    session: Count
+    number: Count
+    records_version: Count
+    load: OwnerLoad
+    first_position: Count
+    # Report.loss_position and Report.loss_hash, unless the ledger has no LossEntry.
+    last_loss: tuple[Count, bytes] | None
+    # An encoded Item.
+    receipt: bytes | None
+    run_ids: list[str]
+    # Parallel to run_ids.
+    answers: list[LoggedAnswer]
+    # The encoded BudgetStatus of each of the owner's own datasets in the report.
+    budgets: dict[str, bytes]
+    # The report without its receipt, answers and budgets, if it has decisions, schemas or
+    # publications, or ends a sync.
+    changes: Report | None
 
     def list_items(self) -> list[Item | None]:
         """Return everything that may be in a blob."""
-        return [self.receipt, *self.partials]
+        deliveries = decode_deliveries([item for item in self.answers if isinstance(item, bytes)])
+        receipt = decode_union(self.receipt, Item) if self.receipt else None
+        return [receipt, *(delivery.partial for delivery in deliveries)]
 
 
 class ReturnedRun(_Record, frozen=True):
@@ -134,6 +161,7 @@ class ReportGroup(_Record, frozen=True):
 
     blob: StoredBlob | None
     reports: list[LoggedReport | LoggedReturn]
+    extent_count: Count = 0
 
 
 class ApplyBatch(FencedCommand, frozen=True):

@@ -6,19 +6,19 @@ from typing import NamedTuple, TypeVar
 
 import apsw
 
-from riverbend.hub.blobs.format import Extent, Item
+from riverbend.hub.blobs.format import Item
 from riverbend.hub.state import commands
 from riverbend.hub.state.attempts import AttemptTable
 from riverbend.hub.state.blobs import BlobTable
 from riverbend.hub.state.durability import clear_durable_changes, is_catalog_durable
-from riverbend.hub.state.owners import OwnerTable
+from riverbend.hub.state.owners import OwnerRecord, OwnerTable
 from riverbend.hub.state.receipts import ReceiptTable
 from riverbend.hub.state.recovery.departures import DepartureRecovery
 from riverbend.hub.state.recovery.generations import Generations
 from riverbend.hub.state.recovery.results import ResultRecovery
 from riverbend.hub.state.requests import RequestTable, RunQuota
 from riverbend.hub.state.reservations import ReservedRunTable
-from riverbend.hub.state.run import ClockReading, Run
+from riverbend.hub.state.run import ClockReading, Run, decode_deliveries
 from riverbend.hub.state.runs import RunEntry, RunTable
 from riverbend.hub.state.verdicts import VerdictRule
 from riverbend.hub.state.votes import DecisionRecord, VoteTable
@@ -148,6 +148,7 @@ class HubState:
 
     def flush(self) -> None:
         """Write what is kept only in memory until a checkpoint."""
+        self.runs.flush()
         self.owners.save_changes()
         self.store.flush_tables()
 
@@ -228,21 +229,32 @@ class HubState:
         self.blobs.count_batch(batch.store, batch.number)
         for run_id in batch.expired_run_ids:
             self.verdicts.expire_run(run_id)
+        admissions = self._admit_runs(batch) if batch.admissions else []
+        groups = [_catch_refusal(self._apply_report_group, item) for item in batch.report_groups]
+        return BatchResult(admissions, groups)
+
+    def _admit_runs(self, batch: commands.ApplyBatch) -> list[RunEntry | RiverbendError]:
+        if error := self.generations.find_access_error():
+            return [error] * len(batch.admissions)
         quotas: dict[str, RunQuota] = {}
-        error = self.generations.find_access_error() if batch.admissions else None
-        admissions = [
-            error or _catch_refusal(self._admit_run, item, quotas, batch.clock)
+        stored_ids = self.runs.list_stored_ids([item.run_id for item in batch.admissions])
+        results = [
+            _catch_refusal(self._admit_run, item, stored_ids, quotas, batch.clock)
             for item in batch.admissions
         ]
         for quota in quotas.values():
             self.requests.save_quota(quota)
-        groups = [_catch_refusal(self._apply_report_group, item) for item in batch.report_groups]
-        return BatchResult(admissions, groups)
+        return results
 
     def _admit_run(
-        self, admission: commands.Admission, quotas: dict[str, RunQuota], clock: ClockReading
+        self,
+        admission: commands.Admission,
+        stored_ids: set[str],
+        quotas: dict[str, RunQuota],
+        clock: ClockReading,
     ) -> RunEntry:
-        if entry := self.runs.find_entry(admission.run_id):
+        is_known = admission.run_id in stored_ids or admission.run_id in self.runs.unfinished
+        if is_known and (entry := self.runs.find_entry(admission.run_id)):
             if entry.fingerprint != admission.fingerprint:
                 raise ConflictError(
                     f"the idempotency_key already names run {admission.run_id}, which has other "
@@ -348,59 +360,66 @@ class HubState:
 
     def _apply_report_group(self, encoded_group: bytes) -> list[list[Outcome] | RiverbendError]:
         group = decode(encoded_group, commands.ReportGroup)
-        items = [item for report in group.reports for item in report.list_items()]
-        extents = [item for item in items if isinstance(item, Extent)]
         if group.blob:
             self.blobs.check_quorum(group.blob)
             self.blobs.check_offset(group.blob)
-            self.blobs.add_blob(group.blob, len(extents))
-        adopted_items: list[Item | None] = []
-        results = [
-            _catch_refusal(self._apply_report, report, adopted_items) for report in group.reports
-        ]
-        if sum(isinstance(item, Extent) for item in adopted_items) < len(extents):
-            self.blobs.erase_items(set(extents).difference(adopted_items))
+            self.blobs.add_blob(group.blob, group.extent_count)
+        results: list[list[Outcome] | RiverbendError] = []
+        refused_items: list[Item | None] = []
+        for logged in group.reports:
+            if isinstance(logged, commands.LoggedReturn):
+                results.append(self._apply_return(logged, refused_items))
+                continue
+            try:
+                results.append(self._apply_report(logged, refused_items))
+            except RiverbendError as error:
+                results.append(error.with_traceback(None))
+                refused_items += logged.list_items()
+        self.blobs.erase_items(refused_items)
         return results
 
+    def _apply_return(
+        self, logged: commands.LoggedReturn, refused_items: list[Item | None]
+    ) -> list[Outcome] | RiverbendError:
+        adopted_items: list[Item | None] = []
+        error = _catch_refusal(self.results.merge_records, logged, adopted_items)
+        refused_items += set(logged.list_items()).difference(adopted_items)
+        return error or []
+
     def _apply_report(
-        self,
-        logged: commands.LoggedReport | commands.LoggedReturn,
-        adopted_items: list[Item | None],
+        self, logged: commands.LoggedReport, refused_items: list[Item | None]
     ) -> list[Outcome]:
-        """Append the items that the state now references to adopted_items."""
-        if isinstance(logged, commands.LoggedReturn):
-            self.results.merge_records(logged, adopted_items)
-            return []
-        owner, report = logged.owner, logged.report
-        record = self.owners.get_session(owner, report.session)
-        if report.number > record.report_number + 1:
+        """Append the items that the state does not reference to refused_items, or raise."""
+        owner = logged.owner
+        record = self.owners.get_session(owner, logged.session)
+        if logged.number > record.report_number + 1:
             # Its receipt would leave a gap in the hub's copy of the ledger. This error makes the
             # owner repeat it on the same connection, and so in order.
             raise OverloadedError(f"report {record.report_number + 1} of {owner} is not applied")
-        if report.number > record.report_number:
-            self._apply_ledger_changes(logged)
-            adopted_items.append(logged.receipt)
-            record.report_number = report.number
-            self.owner_loads[owner] = report.load
+        if logged.number > record.report_number:
+            self._apply_ledger_changes(logged, record)
+            record.report_number = logged.number
+            self.owner_loads[owner] = logged.load
             self.on_report(owner)
-            has_new_version = report.records_version > record.records_version
+            has_new_version = logged.records_version > record.records_version
             if record.has_returned_records and has_new_version:
-                record.records_version = report.records_version
+                record.records_version = logged.records_version
                 clear_durable_changes(self.owners)
                 self._confirm_catalogs()
             # A sync, a departure or a durable removal can leave only the approvers to ask.
-            if (has_new_version or report.is_complete) and self.owners.removed_names:
+            is_complete = logged.changes is not None and logged.changes.is_complete
+            if (has_new_version or is_complete) and self.owners.removed_names:
                 self._reopen_approvals(self.votes.list_cancelled_ids())
             self.owners.unsaved_names.add(owner)
+        elif logged.receipt:
+            refused_items.append(decode_union(logged.receipt, Item))
+        refused_deliveries: list[bytes] = []
         inbox = self.runs.inboxes[owner]
         open_run_count = len(inbox)
-        outcomes = []
-        for answer, partial in zip(report.answers, logged.partials, strict=True):
-            outcome, is_adopted = self.verdicts.apply_answer(owner, answer, partial)
-            outcomes.append(outcome)
-            if is_adopted:
-                adopted_items.append(partial)
+        outcomes = self.verdicts.apply_answers(logged, refused_deliveries)
         self.answer_counts[owner] += open_run_count - len(inbox)
+        if refused_deliveries:
+            refused_items += (item.partial for item in decode_deliveries(refused_deliveries))
         return outcomes
 
     def _confirm_catalogs(self) -> None:
@@ -408,26 +427,32 @@ class HubState:
             if is_catalog_durable(self.owners, version, self.votes.get_votes(request_id)):
                 self.owners.confirm_catalog(request_id)
 
-    def _apply_ledger_changes(self, logged: commands.LoggedReport) -> None:
-        owner, report = logged.owner, logged.report
-        if report.schemas and any(get_owner(name) != owner for name in report.schemas):
+    def _apply_ledger_changes(
+        self, logged: commands.LoggedReport, owner_record: OwnerRecord
+    ) -> None:
+        owner, report = logged.owner, logged.changes
+        if report and any(get_owner(name) != owner for name in report.schemas):
             raise PermissionDeniedError(f"{owner} reported another hospital's dataset")
-        records = _list_decision_records(owner, report)
-        if logged.receipt is not None:
+        # This can raise too, so it precedes every change.
+        records = _list_decision_records(owner, report) if report else []
+        if logged.receipt:
             self.receipts.add_receipt(owner, logged.receipt)
-            if self.owners.is_synced(owner) and not self.owners.records[owner].origins:
+            if owner_record.copy_state == "confirmed" and not owner_record.origins:
                 # The first receipts of a ledger are no whole copy of it until is_complete.
                 self.owners.set_copy_state(owner, "rebooted")
-            if not self.owners.is_synced(owner):
-                self.votes.delete_records(owner, report.first_position)
+            if owner_record.copy_state != "confirmed":
+                self.votes.delete_records(owner, logged.first_position)
+        self.owners.set_budgets(logged.budgets)
+        if logged.last_loss or owner_record.loss_position or owner_record.loss_hash:
+            self.owners.set_last_loss(owner, *(logged.last_loss or (0, b"")))
+        if report:
+            self._apply_changes(owner, report, records)
+
+    def _apply_changes(self, owner: str, report: Report, records: list[DecisionRecord]) -> None:
         for dataset, schema in report.schemas.items():
             self.owners.set_schema(dataset, schema)
         for dataset, publication_id in report.publication_ids.items():
             self.owners.set_publication_id(owner, dataset, publication_id)
-        for budget in report.budgets:
-            self.owners.set_budget(owner, budget.dataset, budget)
-        owner_record = self.owners.records[owner]
-        self.owners.set_last_loss(owner, report.loss_position, report.loss_hash)
         for record in records:
             self.votes.add_record(record)
             if record.kind == "approval" and 0 < report.loss_position < record.position:
@@ -437,7 +462,8 @@ class HubState:
         if report.is_complete:
             if not self.owners.is_synced(owner):
                 self.votes.restore_approvals(owner)
-            owner_record.acknowledged_origins = [report.ledger_origin, *report.lost_origins]
+            origins = [report.ledger_origin, *report.lost_origins]
+            self.owners.records[owner].acknowledged_origins = origins
             self.owners.set_copy_state(owner, "confirmed")
             self.owners.add_origins(owner, [report.ledger_origin])
             self.votes.recount_votes(owner)

@@ -82,7 +82,7 @@ class OwnerTable:
             name for name, item in self.records.items() if item.copy_state in ("rebooted", "lost")
         }
         self.unsaved_names: set[str] = set()
-        self._unsaved_budgets: dict[str, object] = {}
+        self._unsaved_budgets: dict[str, bytes] = {}
         self._network_records: NetworkRecords | None = None
         # Changes with each LossEntry that an owner reports, and is empty until the first.
         self.loss_digest = self._compute_loss_digest()
@@ -385,10 +385,9 @@ class OwnerTable:
         query = "UPDATE datasets SET publication_id = ? WHERE name = ? AND owner = ?"
         self._store.execute(query, (publication_id, dataset, owner))
 
-    def set_budget(self, owner: str, dataset: str, budget: object) -> None:
-        """Store the BudgetStatus that owner reports, if dataset is its own."""
-        if get_owner(dataset) == owner:
-            self._unsaved_budgets[dataset] = budget
+    def set_budgets(self, budgets: dict[str, bytes]) -> None:
+        """Store the encoded BudgetStatus of some datasets."""
+        self._unsaved_budgets |= budgets
 
     def save_changes(self) -> None:
         """Write the changed records and budgets."""
@@ -399,6 +398,6 @@ class OwnerTable:
         if self._unsaved_budgets:
             self._store.execute_many(
                 "INSERT INTO budgets VALUES (?1, ?2) ON CONFLICT DO UPDATE SET budget = ?2",
-                [(dataset, encode(budget)) for dataset, budget in self._unsaved_budgets.items()],
+                self._unsaved_budgets.items(),
             )
             self._unsaved_budgets.clear()

@@ -16,9 +16,9 @@ class ReceiptTable:
         self._blobs = blobs
         self._unsaved_rows: list[tuple[str, bytes]] = []
 
-    def add_receipt(self, owner: str, receipt: Item) -> None:
-        """Append an encoded, signed receipt. save_changes must end the command."""
-        self._unsaved_rows.append((owner, encode(receipt)))
+    def add_receipt(self, owner: str, encoded_item: bytes) -> None:
+        """Append the Item of an encoded, signed receipt. save_changes must end the command."""
+        self._unsaved_rows.append((owner, encoded_item))
 
     def save_changes(self) -> None:
         """Write the added receipts."""

@@ -1,21 +1,24 @@
 """The storage of runs. verdicts.py decides which answers are recorded."""
 
 import collections
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 from msgspec.structs import astuple
 
 from riverbend.hub.blobs.format import Extent, Item
 from riverbend.hub.state.commands import ArchivedRun
-from riverbend.hub.state.run import TRANSITIONS, Event, Phase, Run
+from riverbend.hub.state.run import NO_DELIVERY, TRANSITIONS, Event, Phase, Run
 from riverbend.node.counts import decrement_count
 from riverbend.node.store import Store
 from riverbend.protocol.closures import DELIVERED, PENDING
 from riverbend.protocol.encoding import decode, decode_union, encode
 
-# (attempt sequence, owner index, answer, partial, commitment, publication id)
-_RecordedAnswer = tuple[int, int, str, Item | None, bytes, str, int | None]
+# (attempt sequence, owner index, answer, encoded Delivery)
+_RecordedAnswer = tuple[int, int, str, bytes]
+# Most runs are final before the next checkpoint, so their unfinished records are never written.
+# Past this many they are written early, which bounds the time that a checkpoint takes.
+MAX_UNSAVED_RUN_COUNT = 8192
 
 
 class FinalAttempt(msgspec.Struct, array_like=True, gc=False):
@@ -39,16 +42,10 @@ class RunEntry(msgspec.Struct, array_like=True, gc=False):
     unfinished: Run | None
 
 
-def _set_answer(run: Run, recorded: _RecordedAnswer) -> None:
-    _, index, answer, partial, commitment, publication_id, charge = recorded
-    run.answers[index], run.partials[index], run.charges[index] = answer, partial, charge
-    run.commitments[index], run.publication_ids[index] = commitment, publication_id
-
-
 class RunTable:
-    """All runs. Unfinished attempts are also held in memory. save_changes must end each command.
+    """All runs. Unfinished attempts are held in memory, and only flush writes their records.
 
-    on_change is called with each attempt that enters a phase.
+    save_changes must end each command. on_change is called with each attempt that enters a phase.
     """
 
     def __init__(self, store: Store, on_change: Callable[[Run], None]) -> None:
@@ -61,8 +58,14 @@ class RunTable:
         # The running attempts that await each owner's answer, in order of sequence.
         self.inboxes: dict[str, dict[str, Run]] = collections.defaultdict(dict)
         self.running_counts: collections.Counter[str] = collections.Counter()
-        # A cache of find_entry for unfinished runs without a closure, which every owner queries.
-        self._open_entries: dict[str, RunEntry] = {}
+        # The unfinished runs for which a holder has returned another attempt's closure.
+        self.ids_with_closure: set[str] = set()
+        # All unfinished runs share one copy of each owner's name.
+        self._names: dict[str, str] = {}
+        # The rows of the table runs, and the final attempts, that this command has yet to write.
+        self._new_rows: list[tuple[int, str, str, int, bytes]] = []
+        self._final_runs: dict[int, Run] = {}
+        # What has changed in unfinished attempts since the last flush.
         self._unsaved_runs: dict[int, Run] = {}
         self._unsaved_answers: list[_RecordedAnswer] = []
         self.last_sequence: int = max(
@@ -78,38 +81,45 @@ class RunTable:
         )
         runs = {run.sequence: run for run in (decode(record, Run) for (record,) in rows)}
         for (batch,) in self._store.execute("SELECT answers FROM answer_batches ORDER BY id"):
-            for recorded in decode_union(batch, list[_RecordedAnswer]):
-                if run := runs.get(recorded[0]):
-                    _set_answer(run, recorded)
+            for sequence, index, answer, delivery in decode_union(batch, list[_RecordedAnswer]):
+                if run := runs.get(sequence):
+                    run.answers[index], run.deliveries[index] = answer, delivery
         for run in runs.values():
             self._index_run(run)
+            if (entry := self.find_entry(run.id)) and entry.final:
+                self.ids_with_closure.add(run.id)
 
     def _index_run(self, run: Run) -> None:
-        if run.phase in (Phase.FINAL, Phase.SUPERSEDED):
-            return
-        assert run.id not in self.unfinished, "a run has at most one unfinished attempt"
-        self.unfinished[run.id] = run
+        run_id = run.id
+        assert run_id not in self.unfinished, "a run has at most one unfinished attempt"
+        self.unfinished[run_id] = run
         if run.phase == Phase.CLOSED:
-            self.closed[run.id] = run
+            self.closed[run_id] = run
         elif run.phase == Phase.RUNNING:
-            self.running[run.id] = run
+            self.running[run_id] = run
             self.running_counts[run.researcher] += 1
-            for owner in run.list_owners(PENDING):
-                self.inboxes[owner][run.id] = run
+            run.owners = list(map(self._names.setdefault, run.owners, run.owners))
+            for inbox in map(self.inboxes.__getitem__, run.list_owners(PENDING)):
+                inbox[run_id] = run
 
     def _unindex_run(self, run: Run) -> None:
         del self.unfinished[run.id]
-        self._open_entries.pop(run.id, None)
-        self.closed.pop(run.id, None)
-        if self.running.pop(run.id, None):
+        if run.phase == Phase.CLOSED:
+            del self.closed[run.id]
+        elif run.phase == Phase.RUNNING:
+            del self.running[run.id]
             decrement_count(self.running_counts, run.researcher)
             for owner in run.list_owners(PENDING):
                 del self.inboxes[owner][run.id]
 
+    def list_stored_ids(self, run_ids: Iterable[str]) -> set[str]:
+        """Return those of run_ids that name a run, without the ones that this command has added."""
+        query = "SELECT id FROM runs WHERE id = ?"
+        return {run_id for (run_id,) in self._store.execute_many(query, zip(run_ids))}
+
     def find_entry(self, run_id: str) -> RunEntry | None:
         """Return the entry of a run in any state."""
-        if entry := self._open_entries.get(run_id):
-            return entry
+        self._save_new_rows()
         rows = self._store.execute(
             "SELECT researcher, fingerprint, attempt, generation, contributors, record, blob_id,"
             " offset, length FROM runs LEFT JOIN closures ON run = sequence"
@@ -125,22 +135,24 @@ class RunTable:
                 item = record if location[0] is None else Extent(*location)
                 names = decode(contributors, list[str])
                 final.append(FinalAttempt(sequence, generation, names, item))
-        entry = RunEntry(rows[0][0], rows[0][1], final, self.unfinished.get(run_id))
-        if entry.unfinished and not final:
-            self._open_entries[run_id] = entry
-        return entry
+        return RunEntry(rows[0][0], rows[0][1], final, self.unfinished.get(run_id))
 
     def add_run(self, run: Run, request_sequence: int, fingerprint: bytes) -> None:
         """Store the first attempt at a run whose id is new."""
         self.add_attempt(run)
-        self._store.execute(
-            "INSERT INTO runs VALUES (?1, ?2, ?3, ?4, ?5, ?1)",
-            (run.sequence, run.id, run.researcher, request_sequence, fingerprint),
-        )
+        self._new_rows.append((run.sequence, run.id, run.researcher, request_sequence, fingerprint))
+
+    def _save_new_rows(self) -> None:
+        if self._new_rows:
+            query = "INSERT INTO runs VALUES (?1, ?2, ?3, ?4, ?5, ?1)"
+            self._store.execute_many(query, self._new_rows)
+            self._new_rows.clear()
 
     def add_attempt(self, run: Run) -> None:
         """Give run the next sequence, and store it."""
         run.sequence = self.last_sequence = self.last_sequence + 1
+        if run.phase == Phase.FINAL and run.id in self.unfinished:
+            self.ids_with_closure.add(run.id)
         self._enter_phase(run)
 
     def show_attempt(self, run: Run, fingerprint: bytes | None = None) -> None:
@@ -149,7 +161,6 @@ class RunTable:
             "UPDATE runs SET shown_attempt = ?, fingerprint = coalesce(?, fingerprint) WHERE id = ?"
         )
         self._store.execute(query, (run.sequence, fingerprint, run.id))
-        self._open_entries.pop(run.id, None)
 
     def apply_event(self, run: Run, event: Event) -> None:
         """Move an unfinished attempt to the phase that TRANSITIONS gives."""
@@ -169,63 +180,82 @@ class RunTable:
     def _enter_phase(self, run: Run) -> None:
         assert run.phase not in (Phase.CLOSED, Phase.FINAL) or PENDING not in run.answers
         assert (run.phase == Phase.FINAL) == (run.closure is not None)
-        self._index_run(run)
+        if run.phase not in (Phase.FINAL, Phase.SUPERSEDED):
+            self._index_run(run)
+        elif run.id not in self.unfinished:
+            self.ids_with_closure.discard(run.id)
         if run.phase != Phase.SUPERSEDED:
             self.mark_changed(run)
         self._on_change(run)
 
     def record_answer(
-        self,
-        run: Run,
-        owner: str,
-        answer: str,
-        partial: Item | None = None,
-        commitment: bytes = b"",
-        publication_id: str = "",
-        charge: int | None = None,
+        self, run: Run, owner: str, answer: str, delivery: bytes = NO_DELIVERY
     ) -> None:
         """Set the first answer of owner to a running run, and close the run if it was the last."""
-        assert (answer == DELIVERED) == (partial is not None)
         del self.inboxes[owner][run.id]
-        index = run.get_owner_index(owner)
-        recorded = (run.sequence, index, answer, partial, commitment, publication_id, charge)
-        _set_answer(run, recorded)
-        self._unsaved_answers.append(recorded)
-        if PENDING not in run.answers:
+        index, answers = run.get_owner_index(owner), run.answers
+        answers[index], run.deliveries[index] = answer, delivery
+        if run.sequence not in self._unsaved_runs:
+            self._unsaved_answers.append((run.sequence, index, answer, delivery))
+        if PENDING not in answers:
             self.apply_event(run, Event.CLOSE)
 
     def mark_changed(self, run: Run) -> None:
         """Note that run has changed other than by record_answer."""
-        self._unsaved_runs[run.sequence] = run
+        if run.phase == Phase.FINAL:
+            self._unsaved_runs.pop(run.sequence, None)
+            self._final_runs[run.sequence] = run
+        else:
+            self._unsaved_runs[run.sequence] = run
 
     def compact_answers(self) -> None:
         """Move the recorded answers into their runs' records, which may then replace them."""
         self._store.execute("DELETE FROM answer_batches")
         self._unsaved_runs |= {run.sequence: run for run in self.unfinished.values()}
+        self._unsaved_answers.clear()
 
     def save_changes(self) -> None:
-        """Write the changed runs, and the answers that their records do not include."""
-        if answers := [item for item in self._unsaved_answers if item[0] not in self._unsaved_runs]:
-            self._store.execute("INSERT INTO answer_batches VALUES (NULL, ?)", (encode(answers),))
-        self._unsaved_answers.clear()
-        if runs := self._unsaved_runs.values():
-            rows = [(run.sequence, encode(run)) for run in runs]
-            self._store.execute_many("INSERT OR REPLACE INTO run_records VALUES (?, ?)", rows)
-            for run in runs:
-                if run.phase == Phase.FINAL:
-                    self._save_closure(run)
-            self._unsaved_runs.clear()
+        """Write the new runs' ids and the final attempts."""
+        self._save_new_rows()
+        if runs := self._final_runs.values():
+            self._save_records(runs)
+            # An archive cannot take a returned partial.
+            rows = [
+                (
+                    run.sequence,
+                    run.generation,
+                    encode(run.list_owners(DELIVERED)),
+                    not run.list_missing_owners(),
+                    run.id,
+                )
+                for run in runs
+            ]
+            self._store.execute_many(
+                "INSERT OR REPLACE INTO closures (attempt, run, generation, contributors,"
+                " is_archivable)"
+                " VALUES (?1, (SELECT sequence FROM runs WHERE id = ?5), ?2, ?3, ?4)",
+                rows,
+            )
+            self._final_runs.clear()
+        if len(self._unsaved_runs) > MAX_UNSAVED_RUN_COUNT:
+            self.flush()
 
-    def _save_closure(self, run: Run) -> None:
-        self._open_entries.pop(run.id, None)
-        contributors = encode(run.list_owners(DELIVERED))
-        # An archive cannot take a returned partial.
-        is_archivable = not run.list_missing_owners()
-        self._store.execute(
-            "INSERT OR REPLACE INTO closures (attempt, run, generation, contributors,"
-            " is_archivable) SELECT ?, sequence, ?, ?, ? FROM runs WHERE id = ?",
-            (run.sequence, run.generation, contributors, is_archivable, run.id),
-        )
+    def _save_records(self, runs: Iterable[Run]) -> None:
+        rows = [(run.sequence, encode(run)) for run in runs]
+        self._store.execute_many("INSERT OR REPLACE INTO run_records VALUES (?, ?)", rows)
+
+    def flush(self) -> None:
+        """Write the changed unfinished attempts, and the answers to the unchanged ones."""
+        if self._unsaved_answers:
+            sequences = {run.sequence for run in self.running.values()} - self._unsaved_runs.keys()
+            if answers := [item for item in self._unsaved_answers if item[0] in sequences]:
+                self._store.execute(
+                    "INSERT INTO answer_batches VALUES (NULL, ?)", (encode(answers),)
+                )
+            self._unsaved_answers.clear()
+        if self._unsaved_runs:
+            self._save_records(self._unsaved_runs.values())
+            self._unsaved_runs.clear()
 
     def count_archivable_runs(self, limit: int) -> int:
         """Return the number of runs that iterate_archivable_runs yields."""

@@ -1,37 +1,35 @@
 """The normal path of a run: its admission, the owners' answers, its deadline and its signature."""
 
-import sys
 from collections.abc import Callable
 
-from riverbend.hub.blobs.format import Item
-from riverbend.hub.state.commands import Admission
+from riverbend.hub.state.commands import Admission, LoggedReport
 from riverbend.hub.state.owners import OwnerTable
 from riverbend.hub.state.requests import RunQuota
-from riverbend.hub.state.run import ClockReading, Event, Phase, Run
+from riverbend.hub.state.run import NO_DELIVERY, ClockReading, Event, Phase, Run
 from riverbend.hub.state.runs import RunEntry, RunTable
 from riverbend.protocol.closures import DELIVERED, PENDING
 from riverbend.protocol.encoding import Signed
-from riverbend.protocol.hub_calls import Answer, Outcome
+from riverbend.protocol.hub_calls import Outcome
+
+# Reading a member from its Enum takes as long as a dict lookup.
+_ACCEPTED, _REFUSED, _OPEN = Outcome.ACCEPTED, Outcome.REFUSED, Outcome.OPEN
 
 
 def build_run(admission: Admission, phase: Phase) -> Run:
     """Return an attempt without answers. RunTable gives it its sequence."""
     owner_count = len(admission.owners)
     return Run(
-        sequence=0,
-        id=admission.run_id,
-        researcher=admission.researcher,
-        signed=admission.signed,
-        admitted_at=admission.admitted_at,
-        deadline_milliseconds=admission.deadline_milliseconds,
-        waited_milliseconds=admission.waited_milliseconds,
-        owners=list(map(sys.intern, admission.owners)),
-        answers=[PENDING] * owner_count,
-        partials=[None] * owner_count,
+        0,
+        admission.run_id,
+        admission.researcher,
+        admission.signed,
+        admission.admitted_at,
+        admission.deadline_milliseconds,
+        admission.waited_milliseconds,
+        admission.owners,
+        [PENDING] * owner_count,
         phase=phase,
-        commitments=[b""] * owner_count,
-        publication_ids=[""] * owner_count,
-        charges=[None] * owner_count,
+        deliveries=[NO_DELIVERY] * owner_count,
     )
 
 
@@ -85,22 +83,25 @@ class VerdictRule:
             self._runs.record_answer(run, owner, "removed")
         self._on_owner_change(owner)
 
-    def apply_answer(
-        self, owner: str, answer: Answer, partial: Item | None
-    ) -> tuple[Outcome, bool]:
-        """Return the verdict on a claim, decline or query, and whether partial was adopted."""
-        run = self._runs.inboxes[owner].get(answer.run_id)
+    def apply_answers(self, report: LoggedReport, refused_deliveries: list[bytes]) -> list[Outcome]:
+        """Return the verdict on each answer. Add the deliveries that no run keeps to the list."""
+        runs, owner, outcomes = self._runs, report.owner, []
         # The hub may lack the receipt of an unsynced owner's debit.
-        if run and self._owners.is_synced(owner):
-            if reason := answer.decline_reason:
-                is_reserved = reason in (PENDING, DELIVERED)
-                self._runs.record_answer(run, owner, "declined" if is_reserved else reason)
-                return Outcome.REFUSED, False
-            if partial is not None:
-                fields = (answer.commitment, answer.publication_id, answer.charge)
-                self._runs.record_answer(run, owner, DELIVERED, partial, *fields)
-                return Outcome.ACCEPTED, True
-        return derive_verdict(self._runs.find_entry(answer.run_id), owner), False
+        inbox = runs.inboxes[owner] if self._owners.is_synced(owner) else {}
+        for run_id, answer in zip(report.run_ids, report.answers, strict=True):
+            if answer is None and run_id in inbox and run_id not in runs.ids_with_closure:
+                outcomes.append(_OPEN)
+            elif answer is None or not (run := inbox.get(run_id)):
+                outcomes.append(derive_verdict(runs.find_entry(run_id), owner))
+                if isinstance(answer, bytes):
+                    refused_deliveries.append(answer)
+            elif isinstance(answer, bytes):
+                runs.record_answer(run, owner, DELIVERED, answer)
+                outcomes.append(_ACCEPTED)
+            else:
+                runs.record_answer(run, owner, answer.reason)
+                outcomes.append(_REFUSED)
+        return outcomes
 
     def expire_run(self, run_id: str) -> None:
         """Close a run at its deadline, without the owners that have not answered."""

@@ -11,7 +11,7 @@ from riverbend.hub.blobs.format import Extent, Item, is_in_tail
 from riverbend.hub.state.blobs import BlobTable
 from riverbend.hub.state.commands import LoggedReturn, ReopenRun, ReturnedRun
 from riverbend.hub.state.requests import RequestTable
-from riverbend.hub.state.run import Event, Phase, Run
+from riverbend.hub.state.run import Delivery, Event, Phase, Run
 from riverbend.hub.state.runs import FinalAttempt, RunEntry, RunTable
 from riverbend.hub.state.verdicts import VerdictRule
 from riverbend.hub.state.votes import VoteTable
@@ -35,9 +35,8 @@ def lists_partial(run: Run, source: Run, owner: str) -> bool:
     """Return whether run counts the very partial that owner has delivered to source."""
     if run.compute_digest() != source.compute_digest():
         return False
-    index = run.get_owner_index(owner)
-    listed = run.commitments[index] if run.commitments else b""
-    return run.answers[index] == DELIVERED and matches_commitment(listed, source.commitments[index])
+    listed, delivered = (item.get_delivery(owner).commitment for item in (run, source))
+    return run.get_answer(owner) == DELIVERED and matches_commitment(listed, delivered)
 
 
 def is_superseded(attempt: Run, final: Run) -> bool:
@@ -52,10 +51,9 @@ def is_superseded(attempt: Run, final: Run) -> bool:
 
 def reset_answers(run: Run) -> None:
     """Ask every owner again whose partial the hub does not have."""
-    for index, partial in enumerate(run.partials):
+    for owner, partial in zip(run.owners, run.partials, strict=True):
         if partial is None:
-            run.answers[index], run.commitments[index] = PENDING, b""
-            run.publication_ids[index], run.charges[index] = "", None
+            run.set_answer(owner, PENDING, Delivery())
 
 
 class ResultRecovery:
@@ -130,7 +128,7 @@ class ResultRecovery:
         run.generation, run.opened_at, run.waited_milliseconds = generation, command.clock, 0
         run.follows_loss |= not run.may_resume
         run.is_resumed = run.may_resume = True
-        run.signed, run.kept_owners = encode(signed), run.list_owners(DELIVERED)
+        run.signed, run.kept_owners = encode(signed), tuple(run.list_owners(DELIVERED))
         self._runs.apply_event(run, Event.RESUME)
         if PENDING in run.answers:
             self._verdicts.exclude_ineligible_owners(run, quota)
@@ -158,7 +156,7 @@ class ResultRecovery:
         if run.closure and not returned.is_signer_revoked:
             # No generation admits a run before it has confirmed the integration.
             self._votes.set_outcome(returned.request_id, "integrated")
-        attempt = replace(run, partials=[None] * len(run.owners))
+        attempt = run.replace_partials([None] * len(run.owners))
         if (entry := self._runs.find_entry(run.id)) is None:
             quota = self._requests.load_quota(returned.request_id)
             submitted = decode(decode(run.signed, Signed).payload, RunDocument)
@@ -187,8 +185,8 @@ class ResultRecovery:
         if attempt and is_superseded(attempt, final):
             for owner in attempt.list_owners(DELIVERED):
                 if lists_partial(final, attempt, owner):
-                    index = attempt.get_owner_index(owner)
-                    final.partials[index], attempt.partials[index] = attempt.partials[index], None
+                    final.set_partial(owner, attempt.get_delivery(owner).partial)
+                    attempt.set_partial(owner, None)
             self._blobs.erase_items(attempt.partials)
             self._runs.apply_event(attempt, Event.RETURN_CLOSURE)
         self._runs.add_attempt(final)
@@ -222,16 +220,17 @@ class ResultRecovery:
         return adopted_items
 
     def _adopt_partial(self, run: Run, source: Run, owner: str) -> bool:
-        index = source.get_owner_index(owner)
-        if run.compute_digest() != source.compute_digest() or run.partials[index] is not None:
+        if run.compute_digest() != source.compute_digest():
             return False
+        if run.get_delivery(owner).partial is not None:
+            return False
+        delivery = source.get_delivery(owner)
         if run.phase == Phase.INTERRUPTED:
-            run.answers[index], run.commitments[index] = DELIVERED, source.commitments[index]
-            run.publication_ids[index] = source.publication_ids[index]
-            run.charges[index] = source.charges[index] if source.charges else None
-        elif not lists_partial(run, source, owner):
+            run.set_answer(owner, DELIVERED, delivery)
+        elif lists_partial(run, source, owner):
+            run.set_partial(owner, delivery.partial)
+        else:
             return False
-        run.partials[index] = source.partials[index]
         self._runs.mark_changed(run)
         return True
 
@@ -262,12 +261,12 @@ class ResultRecovery:
         self._runs.compact_answers()
         rows = self._store.execute("SELECT record FROM run_records JOIN closures USING (attempt)")
         for run in [*self._runs.unfinished.values(), *(decode(record, Run) for (record,) in rows)]:
-            for index, item in enumerate(run.partials):
+            for owner, item in zip(run.owners, run.partials, strict=True):
                 if is_in_tail(item, blob_id, offset, end_offset):
                     self._blobs.release_items([item])
-                    run.partials[index] = None
+                    run.set_partial(owner, None)
                     self._runs.mark_changed(run)
-                    self._await_partial(run.owners[index], run.id)
+                    self._await_partial(owner, run.id)
         for run_id, sequence, contributors, *location in self._store.execute(
             "SELECT id, attempt, contributors, offset, length FROM closures"
             " JOIN runs ON run = sequence WHERE blob_id = ? AND offset >= ? ORDER BY offset",
