@@ -306,7 +306,9 @@ class Comparison:
     def _confirm_outcomes(self):
         old = self._old
         runs = [run for run in old.runs.closed.values() if self._draw_chance(0.8)]
-        closures = [(run.id, Signed(encode(build_old_closure(run)), b"key", b"proof")) for run in runs]
+        closures = [
+            (run.id, Signed(encode(build_old_closure(run)), b"key", b"proof")) for run in runs
+        ]
         request_ids = sorted(old.votes.tentative_outcomes)
         self._apply(
             commands.ConfirmOutcomes(

@@ -10,7 +10,7 @@ from riverbend.consensus.node import MAX_COMMAND_BYTES
 from riverbend.hub.batching import Batcher
 from riverbend.hub.deadlines import Deadlines
 from riverbend.hub.pacing import BatchPacer
-from riverbend.hub.proposals import BatchProposer
+from riverbend.hub.proposals import MAX_PROPOSED_ADMISSION_COUNT, BatchProposer
 from riverbend.hub.state import commands
 from riverbend.protocol.encoding import encode
 from riverbend.transport.identity import RevocationList
@@ -101,3 +101,30 @@ def test_a_backlog_of_large_admissions_is_split_into_commands_that_fit_the_log()
 
     assert {entry.unfinished.id for entry in asyncio.run(submit_runs())} == {admission.run_id}
     assert max(command_sizes) < MAX_COMMAND_BYTES < sum(command_sizes)
+
+
+def test_a_report_overtakes_a_backlog_of_admissions():
+    hub, loop, admitted_counts = HubHarness().integrate(), VirtualTimeLoop(0), []
+    run = build_run(hub.request_id)
+    admissions = [commands.Admission.from_document(wrap_document(run), run, 0, 0)] * 100
+
+    async def commit_command(command):
+        await asyncio.sleep(0.01)
+        admitted_counts.append(len(getattr(command, "admissions", ())))
+        return hub.apply(command)
+
+    async def submit_inputs():
+        deadlines = Deadlines(hub.state, lambda: True, lambda: 0, b"")
+        proposer = BatchProposer(
+            "hub-2", hub.state, deadlines, commit_command, lambda: 0, RevocationList
+        )
+        backlog = asyncio.gather(*(proposer.admit_runs(admissions) for _ in range(50)))
+        await asyncio.sleep(0.001)
+        await proposer.commit_reports(encode(commands.ReportGroup(None, [hub.build_report("a")])))
+        preceding_count = sum(admitted_counts)
+        await backlog
+        return preceding_count
+
+    assert loop.run_until_complete(submit_inputs()) < 2 * MAX_PROPOSED_ADMISSION_COUNT + 200
+    loop.close()
+    assert sum(admitted_counts) == 5000

@@ -161,7 +161,8 @@ def check_full_window(scenario):
 
     async def delay_verdicts(commit_input, api, logged):
         outcomes = await commit_input(api, logged)
-        await asyncio.sleep(1.5 if any(getattr(logged, "partials", ())) else 0.3)
+        answers = logged[1].answers if isinstance(logged, tuple) else ()
+        await asyncio.sleep(1.5 if any(answer.partial for answer in answers) else 0.3)
         return outcomes
 
     policy = {"accountant": "basic", "request_cap": None, "researcher_cap": None}

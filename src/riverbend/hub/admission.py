@@ -124,7 +124,7 @@ class AdmissionControl:
         # Proposed but not yet applied admissions.
         self._reserved_runs: dict[str, Admission] = {}
         self._researcher_counts: collections.Counter[str] = collections.Counter()
-        self._owner_counts: collections.Counter[str] = collections.Counter()
+        self._owner_counts: dict[str, int] = collections.defaultdict(int)
 
     def reserve_capacity(
         self, run: Admission, *, is_forced: bool = False
@@ -136,7 +136,7 @@ class AdmissionControl:
         if run.run_id not in self._reserved_runs and run.run_id not in self._state.runs.running:
             self._reserved_runs[run.run_id] = run
             self._researcher_counts[run.researcher] += 1
-            self._owner_counts.update(run.owners)
+            self._count_owners(run, 1)
         return None
 
     def release_capacity(self, runs: Iterable[Admission]) -> None:
@@ -148,7 +148,12 @@ class AdmissionControl:
         """Undo any reservation of a run. The state counts it from the moment that it opens."""
         if run := self._reserved_runs.pop(run_id, None):
             decrement_count(self._researcher_counts, run.researcher)
-            self._owner_counts.subtract(run.owners)
+            self._count_owners(run, -1)
+
+    def _count_owners(self, run: Admission, change: int) -> None:
+        counts = self._owner_counts
+        for owner in run.owners:
+            counts[owner] += change
 
     def record_answers(self) -> None:
         """Note which of the measured owners have answered since the last call."""
@@ -181,14 +186,16 @@ class AdmissionControl:
         return OverloadedError(message, retry_seconds)
 
     def _find_obstacle(self, run: Admission) -> Overload | Undecided | None:
-        config, runs = self._config, self._state.runs
+        config, runs, loads = self._config, self._state.runs, self._state.owner_loads
         own_count = runs.running_counts[run.researcher] + self._researcher_counts[run.researcher]
         if own_count >= config.max_open_runs_per_researcher:
             return Overload(f"{run.researcher} has {own_count} open runs, the limit")
         # Owners share their workers equally among researchers, so this many runs can precede run.
         fair_count = (own_count + 1) * (len(runs.running_counts) + 1)
         for owner in run.owners:
-            if obstacle := self._assess_serial_queue(owner, fair_count, run):
+            load = loads.get(owner)
+            is_serial = load and load.serial_milliseconds
+            if is_serial and (obstacle := self._assess_serial_queue(owner, fair_count, run)):
                 return obstacle
         free_count = min(config.max_open_runs_per_owner, _TIMED_RUN_COUNT)
         if len(runs.running) + len(self._reserved_runs) < free_count:
@@ -199,6 +206,8 @@ class AdmissionControl:
             for owner in run.owners
             if (open_count := len(runs.inboxes[owner]) + self._owner_counts[owner]) >= free_count
         ]
+        if not obstacles:
+            return None
         overload = next((item for item in obstacles if isinstance(item, Overload)), None)
         return overload or next(filter(None, obstacles), None)
 
@@ -206,8 +215,8 @@ class AdmissionControl:
         self, owner: str, fair_count: int, run: Admission
     ) -> Overload | Undecided | None:
         """An escrow window of 0 can make even a few runs late, however fast they are computed."""
-        load = self._state.owner_loads.get(owner)
-        if not (load and load.serial_milliseconds) or self._is_silent(owner):
+        load = self._state.owner_loads[owner]
+        if self._is_silent(owner):
             return None
         open_count = len(self._state.runs.inboxes[owner]) + self._owner_counts[owner]
         rank = min(open_count + 1, max(fair_count, load.serial_overdue_count))

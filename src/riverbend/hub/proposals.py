@@ -17,6 +17,9 @@ from riverbend.transport.identity import RevocationList
 
 # Batches grow while this many await their commit.
 MAX_CONCURRENT_BATCH_COUNT = 4
+# Further admissions wait outside the log while this many await their commit. A report, on which an
+# owner's escrow window depends, then overtakes them.
+MAX_PROPOSED_ADMISSION_COUNT = 512
 # Admissions, or an encoded ReportGroup.
 _BatchPart = list[commands.Admission] | bytes
 
@@ -44,6 +47,8 @@ class BatchProposer:
         self.compute_period = compute_period
         self._get_revocations = get_revocations
         self._batch_number = 0
+        self._proposed_admission_count = 0
+        self._has_admission_room = asyncio.Event()
         self._opening_lock = asyncio.Lock()
         self._batches: Batcher[_BatchPart, Any] = Batcher(
             self._commit_parts, 0, MAX_CONCURRENT_BATCH_COUNT
@@ -88,9 +93,17 @@ class BatchProposer:
         self, admissions: list[commands.Admission]
     ) -> list[RunEntry | RiverbendError]:
         """Commit admissions, and return the result of each."""
-        results: list[RunEntry | RiverbendError] = await self._batches.submit_input(
-            admissions, byte_count=sum(item.count_bytes() for item in admissions)
-        )
+        while self._proposed_admission_count >= MAX_PROPOSED_ADMISSION_COUNT:
+            self._has_admission_room.clear()
+            await self._has_admission_room.wait()
+        self._proposed_admission_count += len(admissions)
+        try:
+            results: list[RunEntry | RiverbendError] = await self._batches.submit_input(
+                admissions, byte_count=sum(item.count_bytes() for item in admissions)
+            )
+        finally:
+            self._proposed_admission_count -= len(admissions)
+            self._has_admission_room.set()
         return results
 
     async def commit_reports(self, encoded_group: bytes) -> list[list[Outcome] | RiverbendError]:

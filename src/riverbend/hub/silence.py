@@ -54,6 +54,8 @@ class SilenceMonitor:
             owner: self._waiting_times.get(owner, now) for owner, inbox in inboxes.items() if inbox
         }
         for owner, waiting_time in self._waiting_times.items():
+            if now - waiting_time < OWNER_SILENCE_SECONDS:
+                continue
             # A run must reach the owner before its report can start.
             link_seconds = 2 * self._state.owner_loads[owner].report_milliseconds / 1000
             if now - waiting_time >= OWNER_SILENCE_SECONDS + link_seconds:

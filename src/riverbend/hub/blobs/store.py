@@ -43,8 +43,9 @@ _PROBE_INTERVAL_SECONDS = 0.1
 _MIN_HEDGE_SECONDS = 0.1
 # The low bits of a blob's id are a hash of its writer's name, which tells readers where to start.
 _ORIGIN_MASK = 0xFF
-# A larger blob gets no further chunk. A repair copies a whole blob, and one open run keeps it.
-MAX_EXTENDED_BYTES = 2**18
+# A larger blob gets no further chunk. A repair copies a whole blob, and one open run keeps it. A
+# new file takes two syncs in series, so a busy gateway must start one in under 1% of its chunks.
+MAX_EXTENDED_BYTES = 2**22
 _MAX_OPEN_COPY_COUNT = 256
 # A verification can outlast its call, so its result is valid for this multiple of its duration.
 _VERIFICATION_LIFETIME_FACTOR = 10

@@ -91,11 +91,14 @@ def pack_input(builder: BlobBuilder, value: GroupInput) -> LoggedReport | Logged
     return replace(value, runs=runs)
 
 
-def _is_urgent(report: Report) -> bool:
+def _is_urgent(value: GroupInput) -> bool:
     """Return whether an owner has more debits, held or queued, than its escrow window lets it send.
 
     The owner's throughput is then bound by the time until this report's reply.
     """
+    if isinstance(value, LoggedReturn):
+        return False
+    _, report = value
     # Under a window of 0, the report with an envelope follows no new debit and has no budgets.
     return report.load.serial_run_count > 0 or any(
         item.held > item.policy.get_escrow_window() for item in report.budgets
@@ -123,9 +126,7 @@ class ReportApi:
         """Answer Report."""
         owner = caller.group
         answers = [self._uploads.resolve_answer(owner, answer) for answer in call.answers]
-        outcomes = await self.commit_input(
-            (owner, replace(call, answers=answers)), _is_urgent(call)
-        )
+        outcomes = await self.commit_input((owner, replace(call, answers=answers)))
         self._uploads.delete_uploads(owner, call.answers)
         return outcomes
 
@@ -133,21 +134,21 @@ class ReportApi:
         """Answer UploadSlice."""
         return self._uploads.add_slice(caller.group, call)
 
-    async def commit_input(self, value: GroupInput, is_urgent: bool = False) -> list[Outcome]:
+    async def commit_input(self, value: GroupInput) -> list[Outcome]:
         """Store the contents in value, and commit the rest."""
         try:
-            result = await self._attempt_commit(value, is_urgent)
+            result = await self._attempt_commit(value)
         except UnavailableError:
             # Usually a blob could not be extended, and the second attempt starts another.
-            result = await self._attempt_commit(value, is_urgent)
+            result = await self._attempt_commit(value)
         if isinstance(result, RiverbendError):
             raise result
         return result
 
-    async def _attempt_commit(
-        self, value: GroupInput, is_urgent: bool
-    ) -> list[Outcome] | RiverbendError:
-        commit, index = await self._reports.submit_input(value, is_urgent, len(encode(value)))
+    async def _attempt_commit(self, value: GroupInput) -> list[Outcome] | RiverbendError:
+        commit, index = await self._reports.submit_input(
+            value, _is_urgent(value), len(encode(value))
+        )
         return (await commit)[index]
 
     async def _write_reports(self, batch: list[GroupInput]) -> list[_PendingCommit]:

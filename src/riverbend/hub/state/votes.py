@@ -11,6 +11,7 @@ can hold a vote that was never committed. Likewise a withdrawal asks for vetoes 
 generation that has checked it, since a lost history may have shown a rejection.
 """
 
+import collections
 from collections.abc import Callable, Collection, Mapping
 from typing import Literal, NamedTuple
 
@@ -98,6 +99,14 @@ class VoteTable:
         """Return the stored vote of each of a request's owners."""
         query = "SELECT owner, vote FROM requests JOIN decisions ON request = sequence WHERE id = ?"
         return dict(self._execute(query, (request_id,)))
+
+    def _list_votes(self, request_id: str) -> list[str | None]:
+        rows = self._execute(
+            "SELECT vote, count(*) FROM requests JOIN decisions ON request = sequence"
+            " WHERE id = ? GROUP BY vote",
+            (request_id,),
+        )
+        return list(collections.Counter(dict(rows)).elements())
 
     def add_record(self, record: DecisionRecord) -> None:
         """Store a dataset's first record of its kind, also if the request is unknown."""
@@ -346,6 +355,12 @@ class VoteTable:
     def _count_votes(self, request_id: str) -> None:
         query = "SELECT state, cancellation FROM requests WHERE id = ?"
         state, cancellation = self._execute(query, (request_id,)).fetchone()
+        # Counting fewer votes than are stored cannot add an outcome. A request on 1,000 hospitals
+        # gets here once for each, so SQLite does this check.
+        if not (
+            cancellation or (state == "pending" and derive_outcome(self._list_votes(request_id)))
+        ):
+            return
         stored_votes = self.get_votes(request_id)
         votes = {
             owner: vote if self.is_vote_counted(owner) else None
