@@ -31,6 +31,7 @@ from riverbend.protocol.hub_calls import Answer, Attempt, Outcome, Report
 from riverbend.protocol.network_records import MembershipDocument
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.errors import RiverbendError
+from tests.fuzz.replicas import dump_tables
 from tests.hub.harness import STORE, build_endorsement, build_leader, build_run
 from tests.owner.state_harness import build_request, wrap_document
 
@@ -121,6 +122,8 @@ class Comparison:
         self._random, self._numbers = random.Random(seed), itertools.count(1)
         self._old_database, self._new_database = create_memory_database(old_schema.TABLES), None
         self._old, self._new = OldState(), None
+        # It gets the commands of _new, and flushes only at the end.
+        self._unflushed = HubState()
         self._old.open(self._old_database)
         request = wrap_document(build_request(tuple(f"{name}/visits" for name in OWNERS), 25))
         self._request_id, self._documents = compute_request_id(request.payload), {}
@@ -154,6 +157,10 @@ class Comparison:
                 self._convert_state()
             self._random.choices(list(weights), weights.values())[0]()
         self._flush_states()
+        self._unflushed.flush()
+        assert dump_tables(self._new_database) == dump_tables(self._unflushed_database), (
+            "the tables differ with the times of the checkpoints"
+        )
         return self.path_counts
 
     # Comparisons
@@ -165,6 +172,8 @@ class Comparison:
         converted.open(self._new_database)
         hub_format6.convert_tables(converted, self._new_database, 0)
         self.path_counts["open run converted"] += len(converted.runs.running)
+        self._unflushed_database = open_memory_database(self._new_database.serialize("main"))
+        self._unflushed.open(self._unflushed_database)
         self._open_new_state()
 
     def _open_new_state(self):
@@ -197,6 +206,7 @@ class Comparison:
         index = next(self._numbers)
         expected = self._old.apply(index, encode(old_command or command))
         if self._new:
+            self._unflushed.apply(index, encode(command))
             result = describe_result(self._new.apply(index, encode(command)), Run)
             assert result == describe_result(expected, OldRun), "the results differ"
             self._compare_states()
@@ -324,7 +334,7 @@ class Comparison:
 
     def _begin_epoch(self):
         is_history_lost = self._draw_chance(0.2)
-        for state in filter(None, (self._old, self._new)):
+        for state in (self._old, self._new, self._unflushed) if self._new else (self._old,):
             state.begin_epoch(is_history_lost)
         self._open_store()
         for owner in OWNERS:

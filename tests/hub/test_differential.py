@@ -29,11 +29,14 @@ EXPECTED_PATHS = {
 }
 
 
-@pytest.mark.parametrize("max_unsaved_count", [runs.MAX_UNSAVED_RUN_COUNT, 2])
-def test_both_machines_agree(monkeypatch, max_unsaved_count):
-    monkeypatch.setattr(runs, "MAX_UNSAVED_RUN_COUNT", max_unsaved_count)
-    seeds = SEEDS[max_unsaved_count == 2 :: 2]
-    path_counts = sum(map(compare_machines, seeds), collections.Counter())
+@pytest.fixture(autouse=True)
+def _defer_few_runs(monkeypatch):
+    monkeypatch.setattr(runs, "DEFERRED_RUN_COUNT", 3)
+
+
+@pytest.mark.parametrize("first_seed", [0, 1])
+def test_both_machines_agree(first_seed):
+    path_counts = sum(map(compare_machines, SEEDS[first_seed::2]), collections.Counter())
     assert path_counts.keys() >= EXPECTED_PATHS
 
 
@@ -61,8 +64,8 @@ def _drop_old_answers(convert_tables, old, database, epoch):
 
 
 BUGS = {
-    "losing the answers since a checkpoint": Injection(
-        RunTable, "flush", functools.partial(_clear_first, "_unsaved_answers")
+    "losing the answers to an old run": Injection(
+        RunTable, "save_changes", functools.partial(_clear_first, "_unsaved_answers")
     ),
     "losing the runs since a checkpoint": replace_result(RunTable, "flush"),
     "converting an open run without its answers": Injection(

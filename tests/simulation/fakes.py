@@ -203,6 +203,7 @@ def install_fakes(simulation):
         "hub.blobs.store.asyncio.to_thread": hub_children.run_in_thread,
         "hub.blobs.maintenance.ORPHAN_PASS_COUNT": simulation.random.choice([1, 3]),
         "hub.messages.MAX_PULL_BYTES": 1000,
+        "hub.state.runs.DEFERRED_RUN_COUNT": 3,
         "hub.gateway.server.check_signature": lambda *_: None,
         "hub.node.UtilizationMeter": lambda: SimpleNamespace(measure_utilization=lambda: 1.0),
         # A simulation has too few open runs for the real value to cause long periods.

@@ -16,9 +16,10 @@ from riverbend.protocol.encoding import decode, decode_union, encode
 
 # (attempt sequence, owner index, answer, encoded Delivery)
 _RecordedAnswer = tuple[int, int, str, bytes]
-# Most runs are final before the next checkpoint, so their unfinished records are never written.
-# Past this many they are written early, which bounds the time that a checkpoint takes.
-MAX_UNSAVED_RUN_COUNT = 8192
+# Most runs are final before the next checkpoint, so flush alone writes the unfinished ones among
+# this many latest attempts. Each command writes its changes to older ones. That bounds the time of
+# a checkpoint, and leaves the tables independent of when each replica has flushed.
+DEFERRED_RUN_COUNT = 8192
 
 
 class FinalAttempt(msgspec.Struct, array_like=True, gc=False):
@@ -43,9 +44,9 @@ class RunEntry(msgspec.Struct, array_like=True, gc=False):
 
 
 class RunTable:
-    """All runs. Unfinished attempts are held in memory, and only flush writes their records.
+    """All runs. Unfinished attempts are also held in memory. save_changes must end each command.
 
-    save_changes must end each command. on_change is called with each attempt that enters a phase.
+    on_change is called with each attempt that enters a phase.
     """
 
     def __init__(self, store: Store, on_change: Callable[[Run], None]) -> None:
@@ -62,16 +63,17 @@ class RunTable:
         self.ids_with_closure: set[str] = set()
         # All unfinished runs share one copy of each owner's name.
         self._names: dict[str, str] = {}
-        # The rows of the table runs, and the final attempts, that this command has yet to write.
+        # What this command has yet to write. The first are rows of the table runs.
         self._new_rows: list[tuple[int, str, str, int, bytes]] = []
-        self._final_runs: dict[int, Run] = {}
-        # What has changed in unfinished attempts since the last flush.
         self._unsaved_runs: dict[int, Run] = {}
         self._unsaved_answers: list[_RecordedAnswer] = []
+        # The changed attempts that await flush. Each has a sequence above _saved_sequence.
+        self._deferred_runs: dict[int, Run] = {}
         self.last_sequence: int = max(
             store.fetch_value(f"SELECT MAX(attempt) FROM {table}") or 0
             for table in ("run_records", "closures")
         )
+        self._saved_sequence = self.last_sequence - DEFERRED_RUN_COUNT
         self._load_unfinished_runs()
 
     def _load_unfinished_runs(self) -> None:
@@ -169,6 +171,7 @@ class RunTable:
         run.phase = TRANSITIONS[run.phase][event]
         if run.phase in (Phase.RUNNING, Phase.SUPERSEDED):
             self._unsaved_runs.pop(run.sequence, None)
+            self._deferred_runs.pop(run.sequence, None)
             self._store.execute("DELETE FROM run_records WHERE attempt = ?", (run.sequence,))
         if run.phase == Phase.RUNNING:
             # The owners' cursors have passed its earlier sequence.
@@ -195,67 +198,64 @@ class RunTable:
         del self.inboxes[owner][run.id]
         index, answers = run.get_owner_index(owner), run.answers
         answers[index], run.deliveries[index] = answer, delivery
-        if run.sequence not in self._unsaved_runs:
+        if run.sequence > self._saved_sequence:
+            self._deferred_runs[run.sequence] = run
+        else:
             self._unsaved_answers.append((run.sequence, index, answer, delivery))
         if PENDING not in answers:
             self.apply_event(run, Event.CLOSE)
 
     def mark_changed(self, run: Run) -> None:
         """Note that run has changed other than by record_answer."""
-        if run.phase == Phase.FINAL:
-            self._unsaved_runs.pop(run.sequence, None)
-            self._final_runs[run.sequence] = run
+        if run.sequence > self._saved_sequence and run.phase != Phase.FINAL:
+            self._deferred_runs[run.sequence] = run
         else:
+            self._deferred_runs.pop(run.sequence, None)
             self._unsaved_runs[run.sequence] = run
 
     def compact_answers(self) -> None:
         """Move the recorded answers into their runs' records, which may then replace them."""
         self._store.execute("DELETE FROM answer_batches")
-        self._unsaved_runs |= {run.sequence: run for run in self.unfinished.values()}
-        self._unsaved_answers.clear()
+        for run in self.unfinished.values():
+            self.mark_changed(run)
 
     def save_changes(self) -> None:
-        """Write the new runs' ids and the final attempts."""
+        """Write the new runs' ids, the final attempts, and the changes that are not deferred."""
         self._save_new_rows()
-        if runs := self._final_runs.values():
-            self._save_records(runs)
-            # An archive cannot take a returned partial.
-            rows = [
-                (
-                    run.sequence,
-                    run.generation,
-                    encode(run.list_owners(DELIVERED)),
-                    not run.list_missing_owners(),
-                    run.id,
-                )
-                for run in runs
-            ]
-            self._store.execute_many(
-                "INSERT OR REPLACE INTO closures (attempt, run, generation, contributors,"
-                " is_archivable)"
-                " VALUES (?1, (SELECT sequence FROM runs WHERE id = ?5), ?2, ?3, ?4)",
-                rows,
-            )
-            self._final_runs.clear()
-        if len(self._unsaved_runs) > MAX_UNSAVED_RUN_COUNT:
-            self.flush()
+        runs, saved_sequence = self._unsaved_runs, self.last_sequence - DEFERRED_RUN_COUNT
+        if answers := [item for item in self._unsaved_answers if item[0] not in runs]:
+            self._store.execute("INSERT INTO answer_batches VALUES (NULL, ?)", (encode(answers),))
+        self._unsaved_answers.clear()
+        for sequence in range(self._saved_sequence + 1, saved_sequence + 1):
+            if run := self._deferred_runs.pop(sequence, None):
+                runs[sequence] = run
+        self._saved_sequence = saved_sequence
+        if runs:
+            self._save_records(runs.values())
+            self._save_closures([run for run in runs.values() if run.phase == Phase.FINAL])
+            runs.clear()
+
+    def flush(self) -> None:
+        """Write the deferred attempts."""
+        self._save_records(self._deferred_runs.values())
+        self._deferred_runs.clear()
 
     def _save_records(self, runs: Iterable[Run]) -> None:
         rows = [(run.sequence, encode(run)) for run in runs]
         self._store.execute_many("INSERT OR REPLACE INTO run_records VALUES (?, ?)", rows)
 
-    def flush(self) -> None:
-        """Write the changed unfinished attempts, and the answers to the unchanged ones."""
-        if self._unsaved_answers:
-            sequences = {run.sequence for run in self.running.values()} - self._unsaved_runs.keys()
-            if answers := [item for item in self._unsaved_answers if item[0] in sequences]:
-                self._store.execute(
-                    "INSERT INTO answer_batches VALUES (NULL, ?)", (encode(answers),)
-                )
-            self._unsaved_answers.clear()
-        if self._unsaved_runs:
-            self._save_records(self._unsaved_runs.values())
-            self._unsaved_runs.clear()
+    def _save_closures(self, runs: list[Run]) -> None:
+        rows = []
+        for run in runs:
+            # An archive cannot take a returned partial.
+            is_archivable = not run.list_missing_owners()
+            contributors = encode(run.list_owners(DELIVERED))
+            rows.append((run.sequence, run.id, run.generation, contributors, is_archivable))
+        self._store.execute_many(
+            "INSERT OR REPLACE INTO closures (attempt, run, generation, contributors,"
+            " is_archivable) VALUES (?, (SELECT sequence FROM runs WHERE id = ?), ?, ?, ?)",
+            rows,
+        )
 
     def count_archivable_runs(self, limit: int) -> int:
         """Return the number of runs that iterate_archivable_runs yields."""
