@@ -15,6 +15,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Pacing, and the committed day](pacing.md)
 - [Composition](composition.md)
 - [Bias that a result did not show](cut-off-counts.md)
+- [Intervals that cover what a row limit cuts off](row-limit-intervals.md)
 - [No fact about the dataset in one patient's evaluation](engine-neighbours.md)
 - [A failure that revealed one patient](failure-as-a-leak.md)
 - [Noise intervals](intervals.md)

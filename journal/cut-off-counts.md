@@ -51,6 +51,8 @@ An owner requires that the SQL compiles to the approved release, so the earlier 
 
 ## A detected cut-off opens the interval
 
+For `max_rows_per_patient`, [finite bounds](row-limit-intervals.md) have replaced this rule. It still holds for the other limits.
+
 A count of 10 rows, bounded to 1, had the interval 1 to 1 beside a notice that it was biased. A cut-off count gives the number of patients and not
 what they lost, so no finite end is true. Now a count, or a sum of values that are not negative, keeps its lower end unless values were clamped
 or rounded. Every other end becomes infinite, or the limit of the column's [implied range](implied-ranges.md).

@@ -10,8 +10,10 @@ from typing import Any
 from benchmarks.year.questions import Question, scale_values
 from benchmarks.year.scoring import Values
 from riverbend.aggregator.combine import combine_partials
-from riverbend.aggregator.cutoff_intervals import widen_biased_intervals
+from riverbend.aggregator.cutoff_intervals import widen_intervals
 from riverbend.aggregator.cutoffs import combine_cutoff_counts
+from riverbend.aggregator.loss_bounds import list_loss_bounds
+from riverbend.aggregator.totals import add_partials
 from riverbend.model.epsilon import MAX_EPSILON_UNITS
 from riverbend.model.release import ReleaseSpec
 from riverbend.model.statistic import decode_parameters
@@ -63,10 +65,13 @@ class NoisedCall:
         """Return shares of the last step's values that have both an interval and an exact value."""
         question, release = self._question, self._question.request.release
         counts = combine_cutoff_counts(release, self._partials, self._epsilons)
+        totals = add_partials(release, self._partials, self._epsilons)
+        parameters = decode_parameters(question.request.statistic.parameters, question.parameters)
+        bounds = list_loss_bounds(release, counts)
         outcomes = collections.defaultdict(list)
         for noise_intervals, intervals, bounded, shipped in zip(
             self._table.intervals,
-            widen_biased_intervals(release, counts, self._table.intervals),
+            widen_intervals(totals, parameters, counts, bounds, self._table.intervals),
             self._find_exact_rows(release, question.values),
             self._find_exact_rows(question.request.shipped_release, question.shipped_values),
             strict=True,

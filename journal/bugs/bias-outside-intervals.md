@@ -15,5 +15,8 @@ called biased, or have an interval 100,000 wide for each patient whom noise can 
 choice of cut-off counts changes it. What can be said truthfully is said: each result states how many patients may have
 been cut off. A `max_rows_per_patient` that no patient exceeds, or an aggregate per patient, has no such bias.
 
+**Since 0.6,** intervals [pay that width](../row-limit-intervals.md) up to the kept total, or as far as a row histogram allows. What remains is a total of which
+hidden patients supply over half, as in D', and a mean or quotient.
+
 **Test.** `tests/aggregator/test_result_claims.py`, as an expected failure:
 `test_rows_cut_off_from_few_patients_are_covered_or_detected`.

@@ -7,7 +7,7 @@ import pytest
 from scipy.optimize import isotonic_regression
 
 from riverbend.aggregator.combine import combine_partials
-from riverbend.aggregator.cutoff_intervals import widen_biased_intervals
+from riverbend.aggregator.cutoff_intervals import open_biased_intervals
 from riverbend.aggregator.cutoffs import combine_cutoff_counts, list_text_notices
 from riverbend.aggregator.implied_ranges import fit_monotonic
 from tests.aggregator.coverage import is_covered
@@ -91,7 +91,7 @@ def test_a_detected_cutoff_opens_the_ends_that_it_can_pass(expression, totals, e
     release = compile_sql(f"SELECT {expression} AS x FROM visits", 1).release
     counts = combine_cutoff_counts(release, [totals], NOISELESS_EPSILON)
     table = combine_partials(release, [totals], NOISELESS_EPSILON, {})
-    assert widen_biased_intervals(release, counts, table.intervals) == [{"x": expected}]
+    assert open_biased_intervals(release, counts, table.intervals) == [{"x": expected}]
 
 
 @pytest.mark.parametrize("value", ["count(*)", "sum(hba1c)", "count(*) / 7"])
@@ -138,7 +138,7 @@ def test_detected_clamping_opens_an_interval_beyond_the_declared_bounds():
     release = compile_sql(sql, 1, bounds={"length_of_stay": [0, 1]}).release
     counts = combine_cutoff_counts(release, [[500] * release.value_count], NOISELESS_EPSILON)
     assert "clamping" in {count.cause for count in counts if count.is_detected}
-    assert widen_biased_intervals(release, counts, [{"x": (0.9, 1)}])[0]["x"][1] == math.inf
+    assert open_biased_intervals(release, counts, [{"x": (0.9, 1)}])[0]["x"][1] == math.inf
 
 
 def compile_life_table(curve, at_risk, bin_count):

@@ -8,6 +8,7 @@ from riverbend.aggregator.combine import combine_partials
 from riverbend.aggregator.cutoffs import combine_cutoff_counts, list_cutoff_notices
 from riverbend.engine.reference.executor import prepare_statistic
 from tests.aggregator.simulation import simulate_partials
+from tests.aggregator.test_loss_bounds import compute_intervals
 from tests.aggregator.test_noised_selection import EPSILON, compile_release
 from tests.query.harness import NOISELESS_EPSILON, compile_sql
 from tests.query.test_sql_cutoffs import DIED, run_statistic, write_patients
@@ -60,12 +61,12 @@ def test_moving_average_skips_empty_cells():
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the noise of a cut-off count hides a few patients"
+    strict=True, raises=AssertionError, reason="a few hidden patients have over half of the rows"
 )
 def test_rows_cut_off_from_few_patients_are_covered_or_detected():
     """Of 1,000 patients, 5 have 2,001 rows each, and each patient contributes one row."""
     release = compile_sql("SELECT count(*) AS n FROM visits", 1).release
-    low, high = combine_partials(release, [[1_000, 5]], EPSILON, {}).intervals[0]["n"]
+    low, high = compute_intervals(release, [1_000, 5], EPSILON)[1][0]["n"]
     (count,) = combine_cutoff_counts(release, [[1_000, 5]], EPSILON)
     assert count.is_detected or low <= 11_000 <= high
 

@@ -150,7 +150,7 @@ def test_rows_equal_those_of_duckdb(sql):
 def test_intervals_cover_95_percent(sql, noise):
     expected, outcomes = RandomCatalog(VISITS).query_duckdb(sql), []
     for seed in range(80):
-        intervals = RandomCatalog(VISITS, 10**9, seed, noise).query(sql).intervals
+        intervals = RandomCatalog(VISITS, 10**9, seed, noise).query(sql).noise_intervals
         for interval, row in zip(intervals, expected, strict=True):
             outcomes.append(interval["x"][0] <= row[-1] <= interval["x"][1])
     assert 0.93 <= np.mean(outcomes) <= 0.98
@@ -204,9 +204,10 @@ def test_a_patient_can_be_in_two_age_bands_unless_the_catalog_chooses_one():
         RandomCatalog(OVERLAPPING).query("SELECT sum(n) FROM cells WHERE code = 'E11'")
 
 
-def test_a_detected_cutoff_opens_the_interval_of_a_sum():
+def test_a_detected_cutoff_widens_the_interval_of_a_sum():
     result = RandomCatalog(VISITS, cutoff_count=1000).query("SELECT sum(n) AS total FROM cells")
-    assert result.intervals == [{"total": (result.rows[0]["total"], np.inf)}]
+    total = result.rows[0]["total"]
+    assert result.intervals == [{"total": (total, total + 2000 * 100_000)}]
     assert result.cutoff_notices[0].startswith("total: biased. About 2,000 patients")
 
 
@@ -334,7 +335,8 @@ def test_the_interval_of_a_patient_count_covers_those_who_were_cut_off():
     catalog = RandomCatalog(PATIENTS, cutoff_count=100)
     result = catalog.query("SELECT sum(n) AS x, sum(2 * n) AS y FROM cells WHERE code = 'E11'")
     x, y = result.rows[0].values()
-    assert result.intervals == [{"x": (x, x + 200), "y": (y, np.inf)}]
+    assert result.intervals[0]["x"] == (x, x + 200)
+    assert y + 400 <= result.intervals[0]["y"][1] < np.inf
 
 
 @pytest.mark.parametrize("schema_name", ["visits", "omop"])
@@ -367,9 +369,11 @@ def test_the_limit_on_rows_applies_to_the_selected_cells(sql):
         compile_cell_query("SELECT n FROM cells UNION ALL SELECT n FROM cells", release, keys)
 
 
-def test_a_sum_stays_open_if_only_the_row_limit_keeps_a_patient_in_one_cell():
+def test_a_sum_allows_for_every_cell_if_only_the_row_limit_keeps_a_patient_in_one():
     catalog = RandomCatalog(OVERLAPPING, cutoff_count=100, max_rows=1)
-    assert catalog.query("SELECT sum(n) AS x FROM cells").intervals[0]["x"][1] == np.inf
+    result = catalog.query("SELECT sum(n) AS x, count(*) AS cell_count FROM cells")
+    total, cell_count = result.rows[0].values()
+    assert result.intervals[0]["x"][1] == total + 200 * cell_count
 
 
 @pytest.mark.parametrize(

@@ -1,11 +1,15 @@
-"""Widens the intervals of the columns that a detected cut-off biases by an unknown amount."""
+"""Widens noise intervals, so that they cover the values without a statistic's limits."""
 
+import copy
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
+from riverbend.aggregator.combine import build_table, read_columns
 from riverbend.aggregator.cutoffs import CutoffCount
-from riverbend.model.expressions import Constant, Expression, Operation
+from riverbend.aggregator.loss_bounds import LossBound, merge_loss_bounds
+from riverbend.aggregator.totals import Totals
+from riverbend.model.expressions import Constant, Expression, Operation, list_distinct_nodes
 from riverbend.model.relations import (
     Filter,
     Group,
@@ -17,10 +21,85 @@ from riverbend.model.relations import (
     list_column_sources,
     walk_relation,
 )
-from riverbend.model.release import ReleaseSpec
+from riverbend.model.release import CutoffCause, ReleaseSpec
+from riverbend.model.statistic import ParameterValue
+
+_BoundsByCause = tuple[tuple[CutoffCause, LossBound], ...]
 
 
-def widen_biased_intervals(
+def widen_intervals(
+    totals: Totals,
+    parameters: Mapping[str, ParameterValue],
+    counts: Sequence[CutoffCount],
+    bounds: Sequence[LossBound | None],
+    noise_intervals: list[dict[str, Any]],
+) -> list[dict[str, Any]]:
+    """Return noise_intervals of totals, widened by the loss bound of each of counts.
+
+    A detected count without a bound opens the intervals of its columns.
+    """
+    release, pairs = totals.release, list(zip(counts, bounds, strict=True))
+    intervals = noise_intervals
+    for bounds_by_cause, names in _group_columns(release, pairs).items():
+        bounded_totals = copy.copy(totals)
+        bounded_totals.loss_bounds = dict(bounds_by_cause)
+        table = build_table(release, read_columns(bounded_totals, parameters))
+        intervals = [
+            row | {name: _unite_intervals(row[name], wide[name]) for name in names if name in row}
+            for row, wide in zip(intervals, table.intervals, strict=True)
+        ]
+    return open_biased_intervals(release, [count for count, bound in pairs if not bound], intervals)
+
+
+def _group_columns(
+    release: ReleaseSpec, pairs: Sequence[tuple[CutoffCount, LossBound | None]]
+) -> dict[_BoundsByCause, list[str]]:
+    """Return the names of the columns that have the same bounds."""
+    quotients = _find_quotients(release)
+    names: dict[_BoundsByCause, list[str]] = {}
+    for column in release.columns:
+        by_cause: dict[CutoffCause, list[LossBound]] = {}
+        for count, bound in pairs:
+            # An allowance for hidden patients would leave no quotient useful.
+            if bound and column.source in quotients:
+                bound = LossBound(bound.max_count)
+            if bound and (bound.max_count or bound.hidden_count) and column.name in count.columns:
+                by_cause.setdefault(count.cause, []).append(bound)
+        if key := tuple((cause, merge_loss_bounds(items)) for cause, items in by_cause.items()):
+            names.setdefault(key, []).append(column.name)
+    return names
+
+
+def _unite_intervals(first: tuple[Any, Any] | None, second: tuple[Any, Any] | None) -> Any:
+    return first and second and (min(first[0], second[0]), max(first[1], second[1]))
+
+
+def _find_quotients(release: ReleaseSpec) -> set[Expression]:
+    """Return the columns that derive from a mean, a variance, a quantile or a noised divisor."""
+    noised: set[Expression] = set()
+    quotients: set[Expression] = set()
+
+    def has_noised_divisor(node: Expression) -> bool:
+        is_division = isinstance(node, Operation) and node.operator in ("divide", "integer_divide")
+        divisors = node.arguments[1:] if is_division and isinstance(node, Operation) else ()
+        return not noised.isdisjoint(list_distinct_nodes(*divisors))
+
+    for relation in reversed(list(walk_relation(release.output))):
+        if isinstance(relation, Scan):
+            columns = dict(zip(relation.sources, relation.columns, strict=True))
+            for measure in release.tables[relation.table_index].measures:
+                if column := columns.get(measure.name):
+                    noised.add(column)
+                    quotients.update([] if measure.function in ("count", "sum") else [column])
+        for column, sources in list_column_sources(relation):
+            nodes = list(list_distinct_nodes(*filter(None, sources)))
+            noised.update([] if noised.isdisjoint(nodes) else [column])
+            if not quotients.isdisjoint(nodes) or any(map(has_noised_divisor, nodes)):
+                quotients.add(column)
+    return quotients
+
+
+def open_biased_intervals(
     release: ReleaseSpec, counts: Sequence[CutoffCount], intervals: list[dict[str, Any]]
 ) -> list[dict[str, Any]]:
     """Return intervals in which each end that a detected cut-off can pass is the column's limit."""
@@ -59,12 +138,14 @@ def bound_patient_totals(
     totals, bounded = _find_patient_totals(release), [dict(row) for row in intervals]
     for column in (item for item in release.columns if item.source in totals):
         highs: dict[tuple[str, str], int] = {}
-        for count in (item for item in counts if item.is_detected and column.name in item.columns):
-            key = count.cause, count.description
-            highs[key] = max(highs.get(key, 0), count.high)
+        for count in (item for item in counts if column.name in item.columns):
+            if count.is_detected or count.cause == "groups":
+                key = count.cause, count.description
+                highs[key] = max(highs.get(key, 0), count.high)
         for row, noise_row in zip(bounded, noise_intervals, strict=True):
             if highs and (interval := row.get(column.name)):
-                row[column.name] = interval[0], noise_row[column.name][1] + sum(highs.values())
+                high = noise_row[column.name][1] + sum(highs.values())
+                row[column.name] = interval[0], min(interval[1], high)
     return bounded
 
 

@@ -154,11 +154,17 @@ def estimate_measure(
     moments = [components[index] for index in measure.component_indexes]
     first_totals = get_centers(moments[0].lows).reshape(table.cell_count, -1)
     if measure.function in ("count", "sum"):
-        return first_totals * unit, _scale_bounds(moments[0], unit)
+        bounds = _scale_bounds(moments[0], unit)
+        if losses := totals.compute_sum_losses(table_index, measure):
+            below, above = np.array(losses, np.float64)[:, :, None]
+            bounds = replace(bounds, lows=bounds.lows - below, highs=bounds.highs + above)
+        return first_totals * unit, bounds
+    loss_bound = totals.find_loss_bound(table_index, measure)
+    lost_count = loss_bound.max_count if loss_bound else 0
     limits: tuple[float, float] = component.lower * unit, component.upper * unit
     if component.kind == "histogram":
         values = _estimate_quantile(first_totals, component, measure)
-        bounds = _bound_quantile(totals, moments[0], component, measure, noise)
+        bounds = _bound_quantile(totals, moments[0], component, measure, noise, lost_count)
     elif measure.function == "mean":
         values, bounds = _estimate_mean(moments, component)
     else:
@@ -167,6 +173,14 @@ def estimate_measure(
         unit **= 2
     # Replicates stay unclipped, since clipping would bias a sum over cells.
     lows, highs = bounds.lows * unit, bounds.highs * unit
+    if lost_count and component.kind != "histogram":
+        # The rows that were cut off are at most this share of a cell, and can have any values.
+        shares = lost_count / (lost_count + np.maximum(moments[0].lows, 0))
+        lows = lows - shares * np.maximum(lows - limits[0], 0)
+        highs = highs + shares * (
+            limits[1] - highs if measure.function == "mean" else 2 * limits[1]
+        )
+        lows, highs = lows.clip(*limits), highs.clip(*limits)
     lows[:, 0], highs[:, 0] = lows[:, 0].clip(*limits), highs[:, 0].clip(*limits)
 
     # A cell that may be empty has no estimate, and its interval is the whole range.
@@ -270,11 +284,13 @@ def _bound_quantile(
     component: Component,
     measure: Measure,
     bin_noise: TotalNoise,
+    lost_count: int,
 ) -> Bounds:
     """Return the range from the first to the last bin at which a cumulative count crosses the rank.
 
     Each replicate moves all cumulative counts by one number of standard deviations, so the
-    interval has every bin that a test at that bin alone would not reject.
+    interval has every bin that a test at that bin alone would not reject. Up to lost_count rows of
+    each cell were cut off, which may all be below or above the others.
     """
     bin_count, fraction = component.bin_count, measure.fraction
     cumulative_counts = get_centers(histograms.lows).reshape(-1, bin_count).cumsum(axis=1)
@@ -303,7 +319,10 @@ def _bound_quantile(
 
     starts, ends = _list_bin_limits(component)
     counts[:, :, 0] = cumulative_counts + enclosure_shifts
-    lows = find_values(np.maximum.accumulate(counts, axis=1), starts, 0)
+    lows = find_values(
+        np.maximum.accumulate(counts, axis=1) + lost_count * (1 - fraction), starts, 0
+    )
     counts[:, :, 0] = cumulative_counts - enclosure_shifts
+    counts -= lost_count * fraction
     highs = find_values(np.minimum.accumulate(counts[:, ::-1], axis=1)[:, ::-1], ends, 1)
     return create_bounds(lows, highs)

@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from riverbend.aggregator.loss_bounds import LossBound, compute_total_losses, get_row_limit
 from riverbend.aggregator.margins import (
     TAIL_PROBABILITY,
     Epsilons,
@@ -12,7 +13,7 @@ from riverbend.aggregator.margins import (
     list_epsilons,
 )
 from riverbend.model.expressions import Value
-from riverbend.model.release import CellTable, Measure, ReleaseSpec
+from riverbend.model.release import CellTable, CutoffCause, Measure, ReleaseSpec
 from riverbend.system.errors import InvalidRequestError
 
 
@@ -41,6 +42,8 @@ class Totals:
         self.release = release
         self.values = values
         self.noises = noises
+        # If set, the intervals cover the values without max_rows_per_patient.
+        self.loss_bounds: dict[CutoffCause, LossBound] = {}
         self.spans: list[list[slice]] = []
         end = 0
         for table in release.tables:
@@ -71,9 +74,30 @@ class Totals:
         span = self.spans[table_index][measure.component_indexes[0]]
         values = self._convert_sums(table_index, measure, self.values[span])
         margin = self.compute_sum_margin(table_index, measure)
-        return ResultColumn(
-            values, [value - margin for value in values], [value + margin for value in values]
-        )
+        lows, highs = [value - margin for value in values], [value + margin for value in values]
+        if losses := self.compute_sum_losses(table_index, measure):
+            lows = [low - loss for low, loss in zip(lows, losses[0], strict=True)]
+            highs = [high + loss for high, loss in zip(highs, losses[1], strict=True)]
+        return ResultColumn(values, lows, highs)
+
+    def find_loss_bound(self, table_index: int, measure: Measure) -> LossBound | None:
+        """Return the one of loss_bounds that applies to measure."""
+        component = self.release.tables[table_index].components[measure.component_indexes[0]]
+        bound = self.loss_bounds.get("groups" if component.kind == "patient_count" else "rows")
+        if not bound or component.max_norm:
+            return bound
+        return bound if component.max_contributions == get_row_limit(self.release) else None
+
+    def compute_sum_losses(self, table_index: int, measure: Measure) -> list[Sequence[float]]:
+        """Return how far cut-off rows can lower and raise each cell's count or sum, or []."""
+        if not (bound := self.find_loss_bound(table_index, measure)):
+            return []
+        index = measure.component_indexes[0]
+        component = self.release.tables[table_index].components[index]
+        sums = self.values[self.spans[table_index][index]]
+        margin = self.noises[table_index][index].compute_margin()
+        losses = compute_total_losses(component, sums, margin, bound)
+        return [self._convert_sums(table_index, measure, items) for items in losses]
 
     def _convert_sums(self, table_index: int, measure: Measure, sums: list[int]) -> Sequence[float]:
         """Convert from the fixed point of measure's component to the representation of its type."""

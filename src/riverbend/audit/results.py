@@ -1,5 +1,6 @@
 """The lines of a result export, and their verification by combining the partials again."""
 
+import itertools
 import math
 from collections.abc import Iterator
 from typing import Any
@@ -7,7 +8,7 @@ from typing import Any
 import msgspec
 
 from riverbend.aggregator.combine import CombinedTable, combine_partials
-from riverbend.aggregator.cutoff_intervals import widen_biased_intervals
+from riverbend.aggregator.cutoff_intervals import open_biased_intervals, widen_intervals
 from riverbend.aggregator.cutoffs import (
     CutoffCount,
     combine_cutoff_counts,
@@ -15,6 +16,8 @@ from riverbend.aggregator.cutoffs import (
     list_omission_notices,
     list_version_notices,
 )
+from riverbend.aggregator.loss_bounds import LossBound, list_loss_bounds
+from riverbend.aggregator.totals import add_partials
 from riverbend.aggregator.verification import verify_draws, verify_partial
 from riverbend.audit.lines import (
     MALFORMED_ERRORS,
@@ -52,6 +55,10 @@ RESULT_FORMAT = "riverbend-result"
 _EXACT_VERSION = 3
 # Floating-point results may differ in their last digits between processors.
 _RELATIVE_TOLERANCE = 1e-9
+_HISTOGRAM_NOTE = (
+    "The intervals' allowance for cut-off rows is not verified: it derives from a row histogram "
+    "that the export does not include."
+)
 
 
 def list_result_lines(codec: Codec, result: Result) -> Iterator[Line]:
@@ -63,7 +70,8 @@ def list_result_lines(codec: Codec, result: Result) -> Iterator[Line]:
             yield _write_partial(codec, *result.openings[owner])
         else:
             yield _write_exclusion(owner, result.excluded[owner])
-    yield from map(_write_cutoff, result.cutoff_counts)
+    bounds = result.loss_bounds if result.load_row_histogram else []
+    yield from itertools.starmap(_write_cutoff, itertools.zip_longest(result.cutoff_counts, bounds))
     yield from map(_write_row, result.rows, result.intervals)
 
 
@@ -79,9 +87,11 @@ def _write_exclusion(owner: str, reason: str) -> Line:
     return {"type": "exclusion", "owner": owner, "reason": reason}
 
 
-def _write_cutoff(count: CutoffCount) -> Line:
+def _write_cutoff(count: CutoffCount, bound: LossBound | None) -> Line:
+    """bound is one that a row histogram gave, so it does not follow from the export's partials."""
     names = ("cause", "description", "columns", "patient_count", "low", "high")
-    return {"type": "cutoff"} | {name: getattr(count, name) for name in names}
+    line = {"type": "cutoff"} | {name: getattr(count, name) for name in names}
+    return line | ({"loss_bound": bound} if bound else {})
 
 
 def _write_row(row: dict[str, Any], intervals: dict[str, Any]) -> Line:
@@ -169,13 +179,20 @@ class ResultVerification:
         if values := [draw.values for draw in partials.values()]:
             table = combine_partials(request.release, values, epsilons, parameters)
         counts = combine_cutoff_counts(request.release, values, epsilons)
-        for count in counts:
-            check_rendering(self._read_line("a cut-off count", "cutoff"), _write_cutoff(count))
-        intervals = widen_biased_intervals(request.release, counts, table.intervals)
+        default_bounds = list_loss_bounds(request.release, counts)
+        bounds = list(map(self._read_loss_bound, counts, default_bounds))
+        intervals = table.intervals
+        if counts:
+            totals = add_partials(request.release, values, epsilons)
+            intervals = widen_intervals(totals, parameters, counts, bounds, intervals)
+        # Release 0.5 opened the intervals for every detected cut-off.
+        open_intervals = open_biased_intervals(request.release, counts, table.intervals)
         # The header is not signed, but the request is.
         is_earlier = request.draft.statistic.is_before_version_3 and self._version < _EXACT_VERSION
         checked_names = _list_total_columns(request.release) if is_earlier else table.columns
-        interval_notes = self._verify_rows(table, intervals, checked_names)
+        interval_notes = self._verify_rows(table, intervals, open_intervals, checked_names)
+        if bounds != default_bounds:
+            interval_notes.append(_HISTOGRAM_NOTE)
         notices = list_version_notices(request.draft.statistic) + list_cutoff_notices(counts)
         omitted_counts = {owner: draw.omitted_count for owner, draw in partials.items()}
         omissions = list_omission_notices(request.release, omitted_counts, epsilons)
@@ -195,6 +212,13 @@ class ResultVerification:
             rows=table.rows,
             intervals=intervals,
         )
+
+    def _read_loss_bound(self, count: CutoffCount, default: LossBound | None) -> LossBound | None:
+        """Verify the line of count, and return the bound that it states, or else default."""
+        line = self._read_line("a cut-off count", "cutoff")
+        bound = default and msgspec.convert(line.get("loss_bound"), LossBound | None)
+        check_rendering(line, _write_cutoff(count, bound))
+        return bound or default
 
     def _verify_answers(
         self, release: ReleaseSpec, run: RunDocument, signed_run: Signed
@@ -217,15 +241,19 @@ class ResultVerification:
         return partials, excluded
 
     def _verify_rows(
-        self, table: CombinedTable, intervals: list[dict[str, Any]], checked_names: list[str]
+        self,
+        table: CombinedTable,
+        intervals: list[dict[str, Any]],
+        open_intervals: list[dict[str, Any]],
+        checked_names: list[str],
     ) -> list[str]:
         """Return notes on the rows whose intervals differ from `intervals` in an allowed way.
 
-        Those of checked_names may only be the noise intervals of table.
+        Those of checked_names may only be the noise intervals of table, or open_intervals.
         """
         unwidened_count = unverified_count = 0
-        rows = zip(table.rows, table.intervals, intervals, strict=True)
-        for number, (row, noise_intervals, widened_intervals) in enumerate(rows, 1):
+        rows = zip(table.rows, intervals, table.intervals, open_intervals, strict=True)
+        for number, (row, widened_intervals, *earlier_forms) in enumerate(rows, 1):
             line = self._read_line(f"row {number}", "row")
             expected = _write_row(row, widened_intervals)
             require_condition(
@@ -242,9 +270,11 @@ class ResultVerification:
             if not _is_close(exported | unchecked, expected["intervals"]):
                 unwidened_count += 1
                 require_condition(
-                    _is_close(
-                        exported | unchecked,
-                        _write_row(row, noise_intervals)["intervals"] | unchecked,
+                    any(
+                        _is_close(
+                            exported | unchecked, _write_row(row, form)["intervals"] | unchecked
+                        )
+                        for form in earlier_forms
                     ),
                     f"row {number} is not what the signed partials combine to: an interval was "
                     "edited, or an earlier release computed it. Export the result again",
@@ -254,7 +284,7 @@ class ResultVerification:
             raise ViolationError("the line was added after the result's last row")
         note = (
             f"In the export, the intervals of {format_count(unwidened_count, 'row')} cover the "
-            "noise but not the detected cut-off. Use the intervals of this report."
+            "noise, but do not bound the cut-off. Use the intervals of this report."
         )
         earlier_note = (
             "The values are verified, but the intervals of "

@@ -53,3 +53,24 @@ def submit_library(
         "Once the catalog is integrated, publish it with: riverbend catalog refresh "
         f"{requests[0].id[:SHORT_ID_LENGTH]} --param year=LAST_YEAR_WITH_DATA"
     )
+
+
+@command.command("histogram")
+@profile_option
+@click.option(
+    "--dataset",
+    "datasets",
+    multiple=True,
+    metavar="NAME",
+    help="Repeatable. Default: every dataset.",
+)
+@format_option
+def submit_row_histogram(
+    profile: Path, datasets: Sequence[str], output_format: OutputFormat
+) -> None:
+    """Submit the catalog of rows per patient, which bounds what row limits cut off."""
+    with connect(profile) as client, show_progress("Submitting the request"):
+        requests = client.submit_row_histogram(datasets or None)
+    rows = [{"id": item.id, "state": item.state, "title": item.title} for item in requests]
+    print_rows(rows, list(rows[0]), output_format)
+    print_note("Once a request is integrated, publish it with: riverbend catalog refresh ID")

@@ -56,7 +56,7 @@ class BoundProposal(msgspec.Struct, frozen=True, kw_only=True):
         return [
             *sentences,
             "Real patients, and other parameters, can need a higher bound. A result that detects "
-            "any cut-off says that it is biased, and opens its intervals.",
+            "any cut-off says that it is biased, and widens its intervals.",
         ]
 
 

@@ -10,7 +10,11 @@ from msgspec.structs import replace
 
 from riverbend.aggregator.cell_reduction import CellReduction, Integers
 from riverbend.aggregator.combine import CombinedTable, build_table, read_columns
-from riverbend.aggregator.cutoff_intervals import bound_patient_totals, widen_biased_intervals
+from riverbend.aggregator.cutoff_intervals import (
+    bound_patient_totals,
+    open_biased_intervals,
+    widen_intervals,
+)
 from riverbend.aggregator.cutoffs import (
     CutoffCount,
     combine_cutoff_counts,
@@ -18,6 +22,7 @@ from riverbend.aggregator.cutoffs import (
     list_omission_notices,
     list_text_notices,
 )
+from riverbend.aggregator.loss_bounds import list_loss_bounds
 from riverbend.aggregator.margins import compute_total_noises
 from riverbend.aggregator.totals import Totals
 from riverbend.client.models import Run
@@ -55,6 +60,8 @@ class CatalogCells:
         self.signed_run = signed_run
         self.keys = keys
         self.run_schemas = RunSchemas()
+        # The import that each contributor answered from, by owner.
+        self.publication_ids: dict[str, str] = {}
         self.partials: dict[str, _Partial] = {}
 
     def add_partial(self, owner: str, draw: Draw) -> None:
@@ -130,16 +137,18 @@ class CatalogResult(ResultTable):
         return [(self._compute_totals(part), {}) for part in parts]
 
     def _add_rows(self, owners: Sequence[str], labels: dict[str, str]) -> None:
-        table = self._compute_table(owners)
+        totals = self._compute_totals(owners)
+        table = build_table(self._release, read_columns(totals, {}))
         # One hospital's noise can hide a cut-off that the total shows, and the reverse.
         counts = [*self.cutoff_counts, *self._combine_cutoff_counts(owners)]
         self.rows += (labels | row for row in table.rows)
         self.noise_intervals += table.intervals
-        intervals = widen_biased_intervals(self._release, counts, table.intervals)
+        bounds = list_loss_bounds(self._release, counts, cell_count=self._reduction.term_count)
+        intervals = widen_intervals(totals, {}, counts, bounds, table.intervals)
         intervals = bound_patient_totals(self._release, counts, table.intervals, intervals)
         # No count of these patients was released, so any number of them may be missing.
         missing = CutoffCount("keys", "", self._query.incomplete_columns, 0, 0, 0, True)
-        self.intervals += widen_biased_intervals(self._release, [missing], intervals)
+        self.intervals += open_biased_intervals(self._release, [missing], intervals)
 
     @functools.cached_property
     def rows_by_owner(self) -> dict[str, list[dict[str, Any]]]:

@@ -252,7 +252,8 @@ class CatalogClient(ResearcherClient):
         statistic, table = request.draft.statistic, request.release.tables[0]
         keys = await asyncio.to_thread(analyze_catalog_keys, statistic, table, schemas)
         cells = CatalogCells(request, run, status.run, keys)
-        cells.run_schemas = select_schemas(publications, list_contributor_publications(status))
+        cells.publication_ids = list_contributor_publications(status)
+        cells.run_schemas = select_schemas(publications, cells.publication_ids)
         return cells
 
     async def _load_cells(

@@ -10,9 +10,10 @@ from typing import TYPE_CHECKING, Any, Literal
 
 import msgspec
 
-from riverbend.aggregator.cutoff_intervals import widen_biased_intervals
+from riverbend.aggregator.cutoff_intervals import widen_intervals
 from riverbend.aggregator.cutoffs import CutoffCount, combine_cutoff_counts, list_cutoff_notices
 from riverbend.aggregator.description import ErrorEstimate
+from riverbend.aggregator.loss_bounds import list_loss_bounds, list_loss_notices
 from riverbend.aggregator.totals import add_partials
 from riverbend.client import model_checks
 from riverbend.client.affordability import RunCost, describe_charges, has_expired
@@ -79,6 +80,9 @@ class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
     costs: list[RunCost] = []
     # The columns that an estimator would refuse.
     estimator_notes: list[str] = []
+    # What max_rows_per_patient can cut off, and the limit that the datasets' row histogram advises.
+    row_limit_advice: list[str] = []
+    advised_max_rows: int | None = None
 
     def list_blocks(self, datasets: Sequence[Dataset] = ()) -> list[Block]:
         """Return the check's report, compared with the budgets of datasets."""
@@ -120,6 +124,7 @@ class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
             Fields(fields),
             Section("Warnings", self.warnings, is_warning=True),
             Section("Notes", notes),
+            Section("Row limit", self.row_limit_advice),
             build_noise_section(self.errors),
             Section("Cohort size", [self.cohort_size.describe_need()] if self.cohort_size else []),
             Section("Release", self.summary),
@@ -165,7 +170,8 @@ class DryRun(msgspec.Struct, kw_only=True, dict=True):
     def caveats(self) -> Caveats:
         """What a real result on such data would state."""
         is_detected = any(count.is_detected for count in self.cutoff_counts)
-        return Caveats(self.dataset_count, {}, self.cutoff_notices, is_detected)
+        loss_notices = list_loss_notices(self.cutoff_counts)
+        return Caveats(self.dataset_count, {}, self.cutoff_notices, is_detected, loss_notices)
 
     def describe_data(self) -> str:
         """Return what the numbers were computed from."""
@@ -278,10 +284,11 @@ def dry_run_draft(
     totals = add_partials(plan.release, partials, draft.epsilon)
     table = LocalResult(draft, totals, decoded)
     cutoff_counts = combine_cutoff_counts(plan.release, partials, draft.epsilon)
+    bounds = list_loss_bounds(plan.release, cutoff_counts)
     dry_run = create_dry_run(
         columns=table.columns,
         rows=table.rows,
-        intervals=widen_biased_intervals(plan.release, cutoff_counts, table.noise_intervals),
+        intervals=widen_intervals(totals, decoded, cutoff_counts, bounds, table.noise_intervals),
         cutoffs=cutoffs,
         proposal=proposal,
         cutoff_counts=cutoff_counts,

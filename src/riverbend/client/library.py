@@ -29,12 +29,17 @@ def build_library(schema: str, datasets: Sequence[models.Dataset]) -> list[dict[
     for file in sorted(directory.iterdir(), key=lambda file: file.name):
         sources.append({**parse_request_text(file.read_text("utf-8")), **fields})
         if "catalog" in sources[-1]:
-            sources[-1]["epsilon"] = min(_choose_catalog_epsilon(item.budget) for item in datasets)
+            sources[-1]["epsilon"] = choose_epsilon(datasets, _CATALOG_BUDGET_SHARE)
     return sorted(sources, key=lambda source: "catalog" not in source)
 
 
-def _choose_catalog_epsilon(budget: models.Budget) -> Decimal:
-    max_charge = budget.limit * _CATALOG_BUDGET_SHARE
+def choose_epsilon(datasets: Sequence[models.Dataset], budget_share: Decimal) -> Decimal:
+    """Return the greatest epsilon of a run that takes at most budget_share of each budget."""
+    return min(_find_epsilon(item.budget, budget_share) for item in datasets)
+
+
+def _find_epsilon(budget: models.Budget, budget_share: Decimal) -> Decimal:
+    max_charge = budget.limit * budget_share
     if count := bisect.bisect_right(_EPSILONS, max_charge, key=budget.compute_charge):
         return _EPSILONS[count - 1]
     raise InvalidRequestError(f"{budget.dataset} has no budget; name the other datasets")

@@ -116,7 +116,13 @@ class Report:
             return [privacy, *(table.method for table in tables), *notices]
         rows = format_count(self.result.request.draft.statistic.max_rows_per_patient, "row")
         bound = f"A patient contributed at most {rows} to each aggregate."
-        return [privacy, bound, INTERVAL_NOTE, *self.result.cutoff_notices]
+        return [
+            privacy,
+            bound,
+            INTERVAL_NOTE,
+            *self.result.cutoff_notices,
+            *self.result.caveats.loss_notices,
+        ]
 
     def list_blocks(self) -> list[Block]:
         """Return everything but the title and the chart."""

@@ -11,13 +11,14 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from riverbend.aggregator.combine import CombinedTable
 from riverbend.aggregator.combiner import Combination, Combiner
-from riverbend.aggregator.cutoff_intervals import widen_biased_intervals
+from riverbend.aggregator.cutoff_intervals import widen_intervals
 from riverbend.aggregator.cutoffs import (
     combine_cutoff_counts,
     list_cutoff_notices,
     list_omission_notices,
     list_text_notices,
 )
+from riverbend.aggregator.loss_bounds import LossBound, list_loss_bounds
 from riverbend.aggregator.totals import Totals, add_partials
 from riverbend.aggregator.verification import verify_draws, verify_partial
 from riverbend.client.models import Run
@@ -117,8 +118,8 @@ class Result(ResultTable):
     cutoff_notices says so in sentences. Both are empty if no limit can affect any patient.
     cutoff_notices also says if the request keeps SQL rules that a later release corrected.
 
-    noise_intervals cover only the noise. intervals equals it, except that an end is infinite if a
-    detected cut-off can pass it.
+    noise_intervals cover only the noise. intervals also allow for what max_rows_per_patient has cut
+    off, and an end is infinite if a detected cut-off of another limit can pass it.
     """
 
     def __init__(
@@ -187,7 +188,13 @@ class Result(ResultTable):
         self.cutoff_notices = notices + list_cutoff_notices(self.cutoff_counts)
         pairs = zip(request.release.columns, self._table.decoded_columns, strict=False)
         if any(column.source.type.kind == "text" and decoded.lows for column, decoded in pairs):
-            self.cutoff_notices += list_text_notices(self.rows, self.intervals)
+            self.cutoff_notices += list_text_notices(self.rows, self.noise_intervals)
+
+    @functools.cached_property
+    def loss_bounds(self) -> list[LossBound | None]:
+        """For each of cutoff_counts, the most that max_rows_per_patient can have cut off."""
+        histogram = self.load_row_histogram() if self.load_row_histogram else None
+        return list_loss_bounds(self._release, self.cutoff_counts, histogram)
 
     @functools.cached_property
     def rows(self) -> list[dict[str, Any]]:  # type: ignore[override]
@@ -201,8 +208,11 @@ class Result(ResultTable):
 
     @functools.cached_property
     def intervals(self) -> list[dict[str, Any]]:  # type: ignore[override]
-        """noise_intervals, widened for each detected cut-off."""
-        return widen_biased_intervals(self._release, self.cutoff_counts, self.noise_intervals)
+        """noise_intervals, widened for what the request's limits have cut off."""
+        if not self.cutoff_counts:
+            return self.noise_intervals
+        cutoffs = self.cutoff_counts, self.loss_bounds
+        return widen_intervals(*self.list_plan_inputs()[0], *cutoffs, self.noise_intervals)
 
     @functools.cached_property
     def partials(self) -> dict[str, list[int]]:

@@ -2,10 +2,12 @@
 
 import abc
 import functools
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Any
 
 from riverbend.aggregator.cutoffs import CutoffCount
+from riverbend.aggregator.loss_bounds import list_loss_notices
+from riverbend.aggregator.row_histogram import RowHistogram
 from riverbend.client.models import Run
 from riverbend.model.release import ReleaseSpec
 from riverbend.protocol.documents import RequestDocument
@@ -50,6 +52,8 @@ class ResultTable(abc.ABC):
     noise_intervals: list[dict[str, Any]]
     cutoff_counts: list[CutoffCount]
     cutoff_notices: list[str]
+    # Set by the reader, if every contributor has published a histogram of the rows that it read.
+    load_row_histogram: Callable[[], RowHistogram] | None = None
     # That whose output plan gave the rows.
     _release: ReleaseSpec
     # Parts of cutoff_notices.
@@ -75,6 +79,7 @@ class ResultTable(abc.ABC):
             self.excluded,
             self.cutoff_notices,
             is_detected,
+            list_loss_notices(self.cutoff_counts, bool(self.load_row_histogram)),
         )
 
     @functools.cached_property

@@ -116,6 +116,7 @@ class Client:
     query_catalog = _wrap_method(AsyncClient.query_catalog)
     list_library = _wrap_method(AsyncClient.list_library)
     submit_library = _wrap_method(AsyncClient.submit_library)
+    submit_row_histogram = _wrap_method(AsyncClient.submit_row_histogram)
     fit_model = _wrap_method(AsyncClient.fit_model)
     choose_fit_id = _wrap_method(AsyncClient.choose_fit_id)
     mark_fit_delivered = _wrap_method(AsyncClient.mark_fit_delivered)

@@ -76,6 +76,8 @@ class Caveats(NamedTuple):
     excluded: Mapping[str, str]
     cutoff_notices: Sequence[str] = ()
     is_cutoff_detected: bool = False
+    # What the result's own intervals assume of cut-off rows. An estimator's intervals do not.
+    loss_notices: Sequence[str] = ()
 
     def list_exclusions(self) -> list[str]:
         """Return one line for each excluded hospital."""
@@ -88,7 +90,7 @@ class Caveats(NamedTuple):
     def get_cutoff_section(self) -> Section:
         """Return the cut-off notices, as a warning if a count exceeds its noise."""
         heading = "Cut off: the result is biased" if self.is_cutoff_detected else "Possibly cut off"
-        return Section(heading, self.cutoff_notices, self.is_cutoff_detected)
+        return Section(heading, [*self.cutoff_notices, *self.loss_notices], self.is_cutoff_detected)
 
     def get_cells(self) -> dict[str, str]:
         """Return the text that an export repeats in each row, by header."""

@@ -1,0 +1,78 @@
+# Intervals that cover what a row limit cuts off
+
+## Problem
+
+With 90 of 120,000 patients over a limit of 100 rows, a count was 7.7% too low, and none of 20 intervals covered it. The run's
+[cut-off count](cut-off-counts.md) has a margin of about 500 patients at epsilon 0.1, so it did not see them. Where it did detect a
+cut-off, the interval had no upper end.
+
+## What cannot be had
+
+Let D' add m patients with L rows each to D. Under epsilon-DP, an interval that covers the count of D' with probability 1 - a reaches it
+for D with probability at least 1 - a exp(m epsilon). The run's own evidence on cut-offs has a tenth of its epsilon, so the same holds for
+hundreds of patients. Thus **covering a loss by hidden patients means being that wide on data without them.** Only three things move
+that: a public limit on a patient's rows, evidence that is paid once for many runs, and a stated assumption.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Always allow the cut-off count's upper end times 100,000 rows | It needs no assumption. But the count of about 1 million would end near 60 million, whether or not anyone is cut off. Kept only for a detected cut-off without a histogram. |
+| Assume that a cut-off patient has at most 10 times the limit | By calculation, the allowance is 90 noise margins, and it still misses 90 patients of 1,000 rows under a limit of 3. Not built. |
+| Release the lost rows up to a higher limit | With a limit of 1,000 and the tenth of epsilon, its margin is half of the count. Not built. |
+| Release a histogram of the rows in each run, in place of the cut-off count | It costs no more epsilon, and would narrow a detected cut-off without a published histogram. It does not see the 90 patients. It needs a second aggregation by patient or a new operator, and a new release, so it helps no approved request. Not built. |
+| Let each import publish a histogram | It would release values of code that no data owner approved, and charge nightly loads daily. |
+| **A histogram as a catalog** | It is approved, debited and revocable like any request, and needs no new format. Chosen. |
+| Trust the histogram's empty bins | Built first. Intervals on data without large patients were as narrow as their noise, 0.6%. But with 15 patients of 5,000 rows, coverage fell to 9%, against 100% without a histogram. Publishing one must not make answers wrong. |
+| **Bound the empty bins by their noise, up to the schema's `patient_row_limit`** | That case has 100%. It allows about 500,000 rows at three hospitals, whatever their size: 26% as a half width on 1 million rows, and under 1% on 360 million. Chosen. |
+| **Without a histogram, assume that hidden patients supply at most half of a total** | It is independent of the limit, the keys and epsilon. A total that a few patients dominate describes no population. A quarter would halve the width, and miss 60 patients of 10,000 rows. Chosen. |
+| Apply that assumption to means and quotients too | By calculation, a proportion of 0.15 would have 0.075 to 0.575, and a mean stay of 4 days 2 to 17, on any data. Rejected, so those keep a known limit. |
+| Apply the histogram's absolute bound to every filtered count | The 1,000 largest patients of a network store more rows than most filtered counts have. So the bound is relative there, with a factor of 10 for their concentration in the filter. That factor is a judgement, and no real data has tested it. |
+
+## Measurements
+
+`python -m benchmarks.cutoffs` has 400 trials a case with the real engine and sampler. Each cell has the coverage, the share of finite
+intervals, and the median half width relative to the true value.
+
+| Large patients | Statistic | release 0.5 | no histogram | histogram |
+|---|---|---|---|---|
+| None | count, limit 100 | 96%; 100%; 0.6% | 98%; 100%; 50.9% | 98%; 100%; 25.8% |
+| None | mean, limit 100 | 96%; 100%; 1.2% | 96%; 100%; 1.2% | 96%; 100%; 1.2% |
+| 90 of 1,000 rows | count, limit 100 | 0%; 100%; 0.5% | 100%; 100%; 46.9% | 100%; 100%; 29.8% |
+| 90 of 1,000 rows | count, limit 100, epsilon 1 | 10%; 90%; 0.1% | 100%; 100%; 46.2% | 100%; 100%; 28.5% |
+| 90 of 1,000 rows | count, limit 3 | 100%; 0%; inf% | 100%; 100%; 421,186.1% | 100%; 100%; 68.0% |
+| 90 of 1,000 rows | filtered count, limit 10 | 0%; 100%; 0.5% | 100%; 100%; 47.0% | 100%; 100%; 148.7% |
+| 90 of 1,000 rows | count by sex, limit 100 | 0%; 100%; 1.1% | 100%; 100%; 47.8% | 100%; 100%; 58.3% |
+| 90 of 1,000 rows | mean, limit 100 | 0%; 100%; 1.1% | 0%; 100%; 1.1% | 100%; 100%; 12.2% |
+| 90 of 1,000 rows | quotient, limit 3 | 100%; 100%; 500.4% | 100%; 100%; 500.4% | 100%; 100%; 488.6% |
+| 300 of 400 rows | count, limit 100 | 0%; 100%; 0.5% | 100%; 100%; 46.6% | 100%; 100%; 29.5% |
+| 300 of 400 rows | mean, limit 100 | 0%; 100%; 1.1% | 0%; 100%; 1.1% | 100%; 100%; 13.0% |
+| 60 of 10,000 rows | count, limit 100 | 0%; 100%; 0.4% | 100%; 100%; 31.5% | 100%; 100%; 60.1% |
+| 60 of 10,000 rows | mean, limit 100 | 0%; 100%; 1.0% | 0%; 100%; 1.0% | 94%; 100%; 57.1% |
+| 15 of 5,000 rows | count, limit 100 | 0%; 100%; 0.5% | 100%; 100%; 47.3% | 100%; 100%; 29.8% |
+| 15 of 5,000 rows | mean, limit 100 | 0%; 100%; 1.1% | 0%; 100%; 1.1% | 4%; 100%; 1.2% |
+| 90 of 16,000 rows | count, limit 100 | 0%; 100%; 0.2% | 0%; 100%; 20.5% | 100%; 100%; 49.2% |
+| 90 of 16,000 rows | mean, limit 100 | 0%; 100%; 0.9% | 0%; 100%; 0.9% | 100%; 100%; 56.3% |
+
+The last cohort's large patients have 60% of the rows, which breaks the assumption that replaces a histogram.
+
+`--examples --trials 20` runs the shipped examples on 12 hospitals at epsilon 0.01. It multiplies the exact values of 1 million synthetic rows by 30.
+Of the 21 that a row limit can affect, these show the price of the assumption, and what a histogram gives back:
+
+| Statistic | release 0.5 | no histogram | histogram |
+|---|---|---|---|
+| age_sex_pyramid | 96%; 100%; 3.0% | 99%; 100%; 12.1% | 99%; 100%; 12.1% |
+| count_inpatient_deaths | 100%; 100%; 3.8% | 100%; 100%; 55.5% | 100%; 100%; 15.8% |
+| data_completeness | 98%; 100%; 14.9% | 98%; 100%; 72.7% | 98%; 100%; 16.9% |
+| top_diagnosis_chapters | 100%; 100%; 4.8% | 100%; 100%; 57.4% | 100%; 100%; 7.6% |
+| two_by_two_hypertension | 89%; 100%; 3.2% | 94%; 100%; 53.4% | 94%; 100%; 4.8% |
+| readmission_rate | 98%; 100%; 18.1% | 98%; 100%; 69.9% | 98%; 100%; 34.2% |
+
+**Wrong guess.** Finite intervals were expected to be narrower than before. They are wider: every count that a limit can affect now pays
+for patients who may not exist, and a detected cut-off without a histogram is finite only in name. The remedies are the histogram, and
+SQL that limits each patient's rows itself, as most examples do.
+
+## The quotient of two columns
+
+[No release makes it right](bugs/separately-bounded-columns.md). Both columns now have finite intervals that cover, so the quotients that they allow
+include the true one. `request check` names the problem, and with a histogram the limit that removes it, before the charge.

@@ -1,0 +1,73 @@
+"""A published row histogram advises a row limit before the charge, and bounds what it cuts off."""
+
+import json
+from decimal import Decimal
+
+import pytest
+
+from benchmarks.cutoffs import write_cohort
+from riverbend.audit.export import format_result
+from riverbend.audit.verify import verify_export
+from riverbend.client import row_limits
+from riverbend.protocol.schema import load_default_schema
+from tests.console.studies import approve_study, run_study, submit_study, wait_for_settlement
+
+
+@pytest.fixture
+def cluster(create_cluster, tmp_path):
+    """Two hospitals with 2,000 patients, of whom 30 have 1,000 visits. Runs have little noise."""
+    write_cohort(tmp_path / "visits.parquet", 2000, 30, 1000, seed=0)
+    files = [str(tmp_path / "visits.parquet")] * 2
+    return create_cluster(hospital_count=2, budget=5000, data_files=files)
+
+
+def test_histogram_advises_a_limit_and_narrows_intervals(cli, cluster, tmp_path):
+    sql = "SELECT count(*) AS n FROM visits"
+    fields = {"sql": sql, "epsilon": 1000, "max_rows_per_patient": 100, "max_runs": 2}
+    source = {"title": "Visits", "purpose": "Sizing", "datasets": cluster.datasets, **fields}
+    with cluster.connect("rika") as rika:
+        check = rika.check_request(source)
+        assert check.advised_max_rows is None
+        assert "no row histogram" in check.row_limit_advice[0]
+        result = run_study(cluster, approve_study(cluster, submit_study(cluster, **fields)))
+        kept_count, (_, default_high) = result.rows[0]["n"], result.intervals[0]["n"]
+        assert kept_count + 60 * 900 < default_high <= kept_count + 61 * 100_000
+
+        # Anyone can give a catalog the histogram's title.
+        other = row_limits.build_histogram_request(
+            row_limits.build_histogram_sql(load_default_schema()).replace("<= 1024", "<= 512")
+        )
+        rika.execute_run(approve_study(cluster, submit_study(cluster, **other)).id)
+        assert rika.check_request(source).advised_max_rows is None
+
+        (row,) = cli.read_json(
+            "library", "histogram", "--profile", cluster.get_profile_path("rika")
+        )
+        (request,) = rika.submit_row_histogram()
+        assert request.id == row["id"]
+        assert rika.execute_run(approve_study(cluster, request).id).is_published
+        wait_for_settlement(cluster, "hospital-01")
+        with cluster.connect("hospital-01-owner-1") as owner:
+            (debit,) = owner.list_debits("hospital-01/visits", request_id=request.id)
+        assert (debit.charge, debit.partial[10]) == (Decimal(100), 30)
+
+        check = rika.check_request(source)
+        assert check.advised_max_rows == 1024
+        assert "about 60, have up to 1,024 rows" in check.row_limit_advice[1]
+        result = rika.wait_for_result(result.run.id)
+        assert kept_count + 60 * 900 < result.intervals[0]["n"][1] < kept_count + 61 * 1024
+
+    path = tmp_path / "result.jsonl"
+    path.write_text(format_result(result))
+    report = verify_export(path, cluster.directory / "authority/ca.pem")
+    assert report.intervals == result.intervals
+    assert "row histogram" in report.notes[-1]
+    assert "loss_bound" in json.loads(path.read_text().splitlines()[-2])
+
+    # The histogram does not describe a later import.
+    write_cohort(tmp_path / "later.parquet", 2000, 30, 9000, seed=0)
+    profile = cluster.get_profile_path("hospital-01-operator")
+    cli.run("dataset", "import", tmp_path / "later.parquet", "--profile", profile)
+    with cluster.connect("rika") as rika:
+        later = rika.execute_run(result.run.request_id, reuse=False)
+    assert later.intervals[0]["n"][1] > kept_count + 30 * 8900 + 30 * 900
