@@ -157,6 +157,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [The time of a command](commands.md)
 - [A console that states outcomes and costs](console-outcomes.md)
 - [The console](console.md)
+- [Calls of several runs in the console, and a budget that keeps its split](console-calls.md)
 - [Certificates and backups](deployment-certificates-and-backups.md)
 - [The local cluster and the command line](deployment-local-cluster.md)
 - [Caveats in exports](export-caveats.md)

@@ -1,5 +1,6 @@
 """Every form of a result states its caveats, and no question is charged twice without notice."""
 
+import contextlib
 import csv
 import io
 import os
@@ -135,9 +136,14 @@ def test_a_paid_run_follows_the_warnings_of_its_sql(cli, cluster):
     controller, terminal = pty.openpty()
     os.write(controller, b"n\n")
     subprocess.run([sys.executable, "-m", "riverbend", *arguments], stdin=terminal, stderr=terminal)
-    assert warning.encode() in os.read(controller, 65536)
-    os.close(controller)
     os.close(terminal)
+    # One read gives at most 4 KiB, which a slow command fills with its progress bar.
+    output = b""
+    with contextlib.suppress(OSError):
+        while chunk := os.read(controller, 65536):
+            output += chunk
+    os.close(controller)
+    assert warning.encode() in output
     with cluster.connect("rika") as rika:
         assert rika.get_request(request.id).run_count == 0
         assert warning in cli.run(*arguments).stderr

@@ -24,7 +24,7 @@ def test_survival_falls_within_0_and_1(cluster, open_console, check_page, epsilo
     request = approve_study(cluster, submit_study(cluster, **fields))
     result = run_study(cluster, request, parameters={"pattern": "I50%", "min_age": 75})
     bottom, top = build_chart("survival", result.rows, result.intervals, is_stepped=True).y_range
-    assert 0 == bottom < top <= 1
+    assert 0 <= bottom < top <= 1
     page = open_console(cluster.get_profile_path("rika"))
     page.goto(f"runs/{result.run.id}")
     check_page(page, f"survival-{epsilon}", "survival")

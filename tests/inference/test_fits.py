@@ -222,11 +222,9 @@ def test_estimates_by_hospital_and_report_of_a_run(cluster, rika):
     report = rika.build_report(result.run.id)
     assert "hospital-02 (revoked)" in report.methods and "Laplace" in report.methods
     assert [row["epsilon"] for row in report.hospitals] == [1, None, 1]
-    assert "data:image/png" in report.to_html()
     with mock.patch.dict(sys.modules, {"matplotlib": None}):
-        del sys.modules["riverbend.views.plotting"]
         html = report.to_html()
-    assert "riverbend[notebook]" in html and "<img" not in html and "<table" in html
+    assert "<svg" in html and "There is no chart" not in html and "<table" in html
 
 
 def test_means_by_hospital_have_the_size_of_their_values(cluster, rika):

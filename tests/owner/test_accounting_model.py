@@ -107,6 +107,7 @@ class AccountingModel:
     def _start_pace(self):
         self.pace_date, self.pace_base = self.date, self.sum_charges(is_paced=True)
         self.paced_total = self.pace_base + self._take_share(self.get_remaining())
+        self.paced_excess = 0
 
     def _take_share(self, amount):
         return amount * self.policy["paced_share"] // UNIT
@@ -169,7 +170,9 @@ class AccountingModel:
         elif name == "budget":
             used = self.sum_charges(is_paced=True)
             unused = self.paced_total - used + self._take_share(value - previous)
+            unused += self.paced_excess
             self.paced_total = used + min(max(unused, 0), self.get_remaining())
+            self.paced_excess = used + unused - self.paced_total
             self.pace_base = min(self.pace_base, self.paced_total)
         return True
 

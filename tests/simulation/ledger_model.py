@@ -152,7 +152,9 @@ class LedgerModel:
         self.pace.apply_time(entry, record.recorded_at)
         if is_change and self.find_policy():
             used = sum_charges(self.list_paced_entries())
-            self.pace.change_budget(self.find_policy(), used, remaining, self._compute_remaining())
+            amounts = used, remaining, self._compute_remaining()
+            is_new_policy = isinstance(entry, ledger.PolicyEntry)
+            self.pace.change_budget(self.find_policy(), *amounts, is_new_policy)
         elif isinstance(entry, ledger.YearEntry) and self.find_policy():
             self.pace.start_year(self.find_policy())
         elif isinstance(entry, ledger.DebitEntry) and not record.is_recovered:

@@ -17,6 +17,8 @@ class _Share:
     total: int = 0
     base: int = 0
     first_day: int = 0
+    # What the last budget would have had beyond total, without the limits of the budget.
+    excess: int = 0
 
 
 class PaceModel:
@@ -48,13 +50,16 @@ class PaceModel:
         fraction = Fraction(policy.paced_share or 0, 10**9)
         self.share = _Share(fraction, floor(fraction * policy.budget))
 
-    def change_budget(self, policy, used, previous_remaining, remaining):
+    def change_budget(self, policy, used, previous_remaining, remaining, is_new_policy):
         fraction, share = Fraction(policy.paced_share or 0, 10**9), self.share
         if fraction != share.fraction:
             self.share = _Share(fraction, used + floor(fraction * remaining), used, self._get_day())
             return
         left = share.total - used + floor(fraction * (remaining - previous_remaining))
+        is_new_budget = is_new_policy and remaining != previous_remaining
+        left += share.excess if is_new_budget else 0
         share.total = used + sorted([0, left, remaining])[1]
+        share.excess = left + used - share.total if is_new_budget else share.excess
         share.base = min(share.base, share.total)
 
     def _count_days(self):

@@ -109,8 +109,10 @@ def list_loss_notices(counts: Sequence[CutoffCount], has_histogram: bool = False
         return []
     if has_histogram:
         return ["The intervals allow for cut-off rows, by the datasets' row histogram."]
+    allowance = "hidden patients whose cut-off rows add as much again to a count or sum"
+    if any(count.cause == "rows" and count.is_detected for count in counts):
+        allowance = f"{MAX_PATIENT_ROW_COUNT:,} rows of each patient who was cut off"
     return [
-        "The intervals allow for cut-off rows. Unless a cut-off is detected, they assume that at "
-        "least half of each total was kept. To narrow them, limit each patient's rows in the SQL, "
-        "or publish a row histogram with `riverbend library histogram`."
+        f"The intervals allow for {allowance}. To narrow them, limit each patient's rows in the "
+        "SQL, or publish a row histogram with `riverbend library histogram`."
     ]

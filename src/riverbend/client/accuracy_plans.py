@@ -5,6 +5,7 @@ the simulations behind the constants.
 """
 
 import math
+import re
 from collections.abc import Callable, Mapping, Sequence
 from decimal import Decimal
 from typing import Literal
@@ -40,6 +41,10 @@ _SECOND_PROBE_FRACTION = 1 / 4
 _STALLED_SHARE = 0.95
 _LIMIT_NAMES = {"pace_limit": "paced limit or cap", "expired": "expired approval"}
 
+# As results print it. Any other comma may be a decimal separator, so it is refused.
+_GROUPED_NUMBER = re.compile(r"[1-9][0-9]{0,2}(,[0-9]{3})+(\.[0-9]*)?")
+_ASSIGNMENT_SEPARATOR = re.compile(r",(?![0-9]{3}(?:[,.\s]|$))")
+
 
 def parse_targets(margin: Margin, column_names: Sequence[str], label: str) -> dict[str, float]:
     """Return the target of each column. column_names are those that can have the margin `label`."""
@@ -54,7 +59,7 @@ def parse_targets(margin: Margin, column_names: Sequence[str], label: str) -> di
             )
         raise InvalidRequestError(f"{label} needs an output column that is {kind}.{advice}")
     if isinstance(margin, str) and "=" in margin:
-        assignments = parse_assignments(margin.split(","), label)
+        assignments = parse_assignments(_ASSIGNMENT_SEPARATOR.split(margin), label)
         margin = {name.strip(): value for name, value in assignments.items()}
     items = margin if isinstance(margin, Mapping) else dict.fromkeys(column_names, margin)
     if not items or not set(items).issubset(column_names):
@@ -66,7 +71,8 @@ def parse_targets(margin: Margin, column_names: Sequence[str], label: str) -> di
 
 
 def _parse_target(value: object, label: str, is_relative: bool) -> float:
-    text = str(value).strip()
+    text = str(value).strip().removeprefix("±")
+    text = text.replace(",", "") if _GROUPED_NUMBER.fullmatch(text) else text
     try:
         target = float(text[:-1]) / 100 if is_relative and text.endswith("%") else float(text)
     except ValueError:

@@ -58,8 +58,8 @@ class RunCost(msgspec.Struct, frozen=True):
 
 def describe_charges(costs: Sequence[RunCost]) -> str:
     """Return what a run takes from the budgets of costs, of which there is at least one."""
-    amounts = sorted({cost.charge for cost in costs})
-    text = format_amount(amounts[0]) + (f" to {format_amount(amounts[-1])}" if amounts[1:] else "")
+    amounts = [cost.charge for cost in costs]
+    text = " to ".join(dict.fromkeys(map(format_amount, (min(amounts), max(amounts)))))
     return f"a full run now takes {text} of each budget"
 
 

@@ -221,6 +221,14 @@ class DataOwnerClient(BaseClient):
             previews.append(forecasts.build_preview(spending, selected, other_runs))
         return previews
 
+    async def preview_zcdp_move(self, dataset: str) -> list[forecasts.CostIncrease]:
+        """Return the approved requests that could cost more after dataset has moved to zCDP."""
+        rows = [row for row in await self._list_approvals() if row.dataset == dataset]
+        fetches = (self.get_request_document(row.id) for row in rows[:_PREVIEW_DOCUMENT_COUNT])
+        approved = forecasts.list_approved_runs(rows, await asyncio.gather(*fetches))
+        unexpired = [await self._add_expiry(runs) for runs in approved]
+        return forecasts.list_zcdp_increases(await self.get_spending(dataset), unexpired)
+
     async def _add_expiry(self, runs: forecasts.UnusedRuns) -> forecasts.UnusedRuns:
         is_expired = bool(runs.document and await self.is_expired(runs.document.draft))
         return runs._replace(is_expired=is_expired)

@@ -8,11 +8,14 @@ from collections.abc import Iterable, Sequence
 from decimal import Decimal
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from riverbend.client.affordability import RunPricing, compute_available
 from riverbend.client.affordability import get_utc_date as get_utc_date
-from riverbend.client.models import Budget, Debit, Request, RequestSummary, Spending
+from riverbend.client.models import Budget, Debit, Request, RequestSummary, Spending, build_budget
 from riverbend.model.design import FIT_ID, split_epsilon
 from riverbend.model.epsilon import to_decimal
+from riverbend.privacy.accountant import move_to_zcdp
 from riverbend.privacy.pacing import compute_run_limit
 from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.documents import RequestDocument
@@ -64,6 +67,8 @@ class ApprovalPreview(NamedTuple):
     is_unbounded: bool
     # Whether a full run of some paced request costs more than one run may take today.
     exceeds_run_limit: bool
+    # Whether a cap lowers charge, and some request can still run once that cap has renewed.
+    outlasts_caps: bool = False
 
     @property
     def available(self) -> Decimal:
@@ -104,6 +109,8 @@ class ApprovalPreview(NamedTuple):
             )
         if self.charge < self.uncapped_charge:
             remarks.append(f"Without the caps it would be {format_amount(self.uncapped_charge)}.")
+        if self.outlasts_caps and not self.is_unbounded:
+            remarks.append("The caps renew each year, so it can cost more in later years.")
         if self.spending.budget.accountant == "zcdp":
             remarks.append(
                 "Under zCDP a run's charge grows with the square of its epsilon, so this is not "
@@ -254,10 +261,14 @@ def build_preview(
     uncapped = [
         item._replace(charge=item.uncapped_charge, researchers=frozenset()) for item in demands
     ]
+    charge, uncapped_charge = _add_demands(spending, demands), _add_demands(spending, uncapped)
+    last_days = [runs.document and runs.document.draft.expires_on for runs in requests]
+    has_later_year = any(not day or day.year > spending.budget.year for day in last_days)
     return ApprovalPreview(
         spending=spending,
-        charge=_add_demands(spending, demands),
-        uncapped_charge=_add_demands(spending, uncapped),
+        charge=charge,
+        uncapped_charge=uncapped_charge,
+        outlasts_caps=charge < uncapped_charge and has_later_year,
         other_approval_count=len(other_demands),
         other_charge=_add_demands(spending, other_demands),
         parts=parts,
@@ -265,6 +276,31 @@ def build_preview(
         is_unbounded=any(demand.is_library for demand in demands),
         exceeds_run_limit=any(demand.exceeds_run_limit for demand in demands),
     )
+
+
+class CostIncrease(NamedTuple):
+    """The most that an approved request can still cost this year, now and after a policy change."""
+
+    runs: UnusedRuns
+    charge: Decimal
+    later_charge: Decimal
+
+
+def list_zcdp_increases(spending: Spending, requests: Sequence[UnusedRuns]) -> list[CostIncrease]:
+    """Return those of requests that a move to zCDP would make costlier, the costliest first."""
+    status = spending.status
+    policy = status.policy.apply_changes({"accountant": "zcdp"})
+    if status.debit_count:
+        policy = move_to_zcdp(policy, status.spent, status.held)
+    moved_status = replace(status, policy=policy)
+    moved = replace(spending, status=moved_status, budget=build_budget(moved_status))
+    demands = (_list_demands(item, requests) for item in (spending, moved))
+    increases = [
+        CostIncrease(runs, now.charge, later.charge)
+        for runs, now, later in zip(requests, *demands, strict=True)
+        if later.charge > now.charge and not runs.is_library
+    ]
+    return sorted(increases, key=lambda item: -item.later_charge)
 
 
 def _subtract_spending(cap: Decimal | None, spent: Decimal | None) -> Decimal:

@@ -2,7 +2,7 @@
 
 import base64
 import io
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from decimal import Decimal
 from typing import TYPE_CHECKING
 
@@ -13,10 +13,13 @@ from riverbend.protocol.version import SOFTWARE_VERSION
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import format_count
 from riverbend.views.blocks import Block, Code, Fields, Section
+from riverbend.views.charts import Chart, build_chart, build_estimates_chart, list_chart_columns
 from riverbend.views.formatting import Table
 from riverbend.views.markup import render_blocks, render_element
 from riverbend.views.requests import list_declarations
 from riverbend.views.results import INTERVAL_NOTE, format_exclusions
+from riverbend.views.survival import list_survival_columns
+from riverbend.views.svg import CHART_STYLE, render_chart
 from riverbend.views.terminal import format_blocks
 
 if TYPE_CHECKING:
@@ -25,7 +28,8 @@ if TYPE_CHECKING:
 _STYLE = (
     "body { font: 15px/1.5 sans-serif; max-width: 60em; margin: 2em auto } img { max-width: 100% } "
     "td, th { padding: 0.1em 0.7em; text-align: left } .number { text-align: right } "
-    "dt { float: left; width: 9em; color: gray } pre { white-space: pre-wrap }"
+    "dt { float: left; width: 9em; color: gray } pre { white-space: pre-wrap } "
+    ".halves { display: grid; grid-template-columns: 1fr 1fr } figure { margin: 0.5em }"
 )
 
 
@@ -147,14 +151,41 @@ class Report:
         ]
 
     def _repr_html_(self) -> str:
-        parts = [render_element("h1", self.title), render_blocks(self.list_blocks())]
+        charts = self._render_forest_plot(self.fit) if self.fit else self._render_charts()
+        title = render_element("h1", self.title)
+        return str(Markup().join([title, *charts, render_blocks(self.list_blocks())]))
+
+    def _list_charts(self) -> Iterator[tuple[str, Chart | None]]:
+        """Yield the console's charts of the result, each with its heading."""
+        result, curve_names = self.result, list_survival_columns(self.result.release)
+        for table in result.estimates:
+            yield table.title, build_estimates_chart(table.keys, table.rows, table.style == "curve")
+        names = (
+            []
+            if result.estimates
+            else list_chart_columns(result.rows, result.intervals, curve_names)
+        )
+        for name in names:
+            arguments = result.rows, result.intervals, name in curve_names, result.noise_intervals
+            chart = build_chart(name, *arguments)
+            yield " by ".join(filter(None, (chart.column, chart.x_name))), chart
+
+    def _render_charts(self) -> list[Markup]:
+        parts = [render_element("style", Markup(CHART_STYLE))]
+        for heading, chart in self._list_charts():
+            if chart:
+                notes = render_element("p", " ".join(chart.notes))
+                parts += [render_element("h2", heading), render_chart(chart), notes]
+        return parts
+
+    @staticmethod
+    def _render_forest_plot(fit: "Fit") -> list[Markup]:
         try:
-            self._answer.plot().savefig(buffer := io.BytesIO(), format="png", dpi=150)
-            source = f"data:image/png;base64,{base64.b64encode(buffer.getvalue()).decode()}"
-            parts.insert(1, Markup('<img src="{}" alt="A chart of the table">').format(source))
+            fit.plot().savefig(buffer := io.BytesIO(), format="png", dpi=150)
         except (ImportError, InvalidRequestError) as error:
-            parts.insert(1, render_element("p", f"There is no chart: {error}."))
-        return str(Markup().join(parts))
+            return [render_element("p", f"There is no chart: {error}.")]
+        source = f"data:image/png;base64,{base64.b64encode(buffer.getvalue()).decode()}"
+        return [Markup('<img src="{}" alt="A chart of the table">').format(source)]
 
     def to_dict(self) -> dict[str, object]:
         """Return the report as plain values."""

@@ -674,6 +674,12 @@ class ResearcherClient(RunSender):
                 incomplete_run = incomplete_run or run
         return incomplete_run
 
+    async def is_run_current(self, run_id: str) -> bool:
+        """Tell whether a run has contributors, and none of them has imported since."""
+        status = await self.call_hub(hub_calls.GetRunStatus(run_id, omits_partials=True))
+        publication_ids = list_publication_ids(status)
+        return bool(publication_ids) and await self._are_publications_current(publication_ids)
+
     async def _are_publications_current(self, publication_ids: dict[str, str]) -> bool:
         """A removed hospital's dataset is not listed, and has no newer publication."""
         statuses = await self.call_hub(hub_calls.ListDatasets(list(publication_ids)))

@@ -21,9 +21,10 @@ from riverbend.client.run_reader import list_contributor_publications
 from riverbend.model.request_file import RequestSource, parse_dataset_names
 from riverbend.model.schema import Schema
 from riverbend.privacy.sensitivity import compute_noise_scales
-from riverbend.protocol.catalogs import CatalogRow, ListCatalogs
+from riverbend.protocol.catalogs import CatalogDocument, CatalogRow, ListCatalogs
 from riverbend.protocol.closures import DELIVERED
 from riverbend.protocol.documents import RunDocument, get_owner
+from riverbend.protocol.encoding import decode
 from riverbend.protocol.hub_calls import RunStatus
 from riverbend.system.errors import InvalidRequestError, RiverbendError
 from riverbend.system.futures import discard_outcome
@@ -125,12 +126,13 @@ class RowHistogramClient(CatalogClient):
         return run
 
     async def _build_result(self, run_id: str, status: RunStatus) -> Result:
+        lookup = self._lookup if run_id in self._own_run_ids else None
         result = await super()._build_result(run_id, status)
         if result.is_published:
             self._lookup_time = 0
         if not (result.contributors and row_limits.can_cut_off_rows(result.release)):
             return result
-        found = await asyncio.shield(self._start_lookup())
+        found = await asyncio.shield(lookup or self._start_lookup())
         publication_ids = list_contributor_publications(status) if found else {}
         parts = [
             found[name]
@@ -166,10 +168,14 @@ class RowHistogramClient(CatalogClient):
 
     async def _load_histograms(self, row: CatalogRow) -> dict[str, _DatasetHistogram]:
         """Return the served histograms of a catalog by dataset, or {} if it has other SQL."""
+        request_id = decode(row.catalog.payload, CatalogDocument).request_id
+        release = (await self.get_request_document(request_id)).release
+        if not row_limits.has_histogram_bins(release):
+            return {}
         async with self._load_lock:
             cells, answers = await self._load_cells(row, None)
-        release, schemas = cells.request.release, cells.run_schemas.schemas
-        if not row_limits.is_histogram(cells.request.draft.statistic.sql, release, schemas):
+        schemas = cells.run_schemas.schemas
+        if set(map(row_limits.build_histogram_sql, schemas)) != {cells.request.draft.statistic.sql}:
             return {}
         return {
             name: _DatasetHistogram(

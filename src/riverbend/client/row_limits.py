@@ -37,11 +37,10 @@ def build_histogram_request(sql: str) -> dict[str, object]:
     return {**fields, **limits, "keys": {"max_rows": list(BIN_ENDS)}}
 
 
-def is_histogram(sql: str, release: ReleaseSpec, schemas: Collection[Schema]) -> bool:
-    """Return whether a catalog's values are the patient counts of BIN_ENDS, whatever its title."""
+def has_histogram_bins(release: ReleaseSpec) -> bool:
+    """Return whether release has one value for each of BIN_ENDS, and no other."""
     keys = [key.values for table in release.tables for key in table.keys]
-    has_bins = keys == [BIN_ENDS] and release.value_count == len(BIN_ENDS)
-    return has_bins and set(map(build_histogram_sql, schemas)) == {sql}
+    return keys == [BIN_ENDS] and release.value_count == len(BIN_ENDS)
 
 
 def get_max_rows(schemas: Iterable[Schema]) -> int:
@@ -63,14 +62,14 @@ def convert_histogram(
 
 def build_row_bound(statistic: Statistic, schemas: Collection[Schema]) -> Callable[[int], int]:
     """Return the function from a patient's stored rows to her most rows in an aggregation."""
-    from riverbend.query import limits, regression
+    from riverbend.query import limits
     from riverbend.query.analysis.cardinality import evaluate_bound
-    from riverbend.query.compiler import bind_statistic
+    from riverbend.query.compiler import bind_statistic, lower_statistic
 
     limits.raise_recursion_limit()
     polynomials = []
     for schema in schemas:
-        _, compilation, _ = bind_statistic(*regression.lower_statistic(statistic), schema)
+        _, compilation, _ = bind_statistic(*lower_statistic(statistic, schema), schema)
         polynomials += [
             compilation.cardinalities.get_cardinality(aggregation.input).row_count
             for _, aggregation in compilation.aggregations.values()

@@ -124,6 +124,7 @@ class Client:
     build_report = _wrap_method(AsyncClient.build_report)
     decide_request = _wrap_method(AsyncClient.decide_request)
     list_inbox = _wrap_method(AsyncClient.list_inbox)
+    preview_zcdp_move = _wrap_method(AsyncClient.preview_zcdp_move)
     preview_approval = _wrap_method(AsyncClient.preview_approval)
     list_budgets = _wrap_method(AsyncClient.list_budgets)
     approve_request = _wrap_method(AsyncClient.approve_request)

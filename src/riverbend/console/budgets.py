@@ -19,6 +19,7 @@ from riverbend.system.errors import (
     ConflictError,
     InvalidRequestError,
     NotFoundError,
+    RiverbendError,
     UnavailableError,
 )
 from riverbend.views.formatting import format_value
@@ -28,6 +29,7 @@ routes = web.RouteTableDef()
 
 _TOP_REQUEST_COUNT = 10
 _RECENT_DEBIT_COUNT = 50
+_HUB_TIMEOUT_SECONDS = 3.0
 _AMOUNT_FIELDS = (
     "budget",
     "escrow_allowance",
@@ -70,6 +72,7 @@ async def show_budget(request: web.Request) -> web.Response:
         spending=spending,
         policy_fields=_get_shown_values(budget) | {"nonce": secrets.token_hex(16)},
         comparison=await _compare_accountants(page, spending),
+        increases=await _list_cost_increases(page, budget),
         has_debits=spending.debit_count > 0,
         forecast=forecasts.describe_forecast(spending, today),
         chart=spending.by_day
@@ -77,6 +80,17 @@ async def show_budget(request: web.Request) -> web.Response:
         by_researcher=sorted(spending.by_researcher.items(), key=lambda item: -item[1]),
         by_request=list(zip(by_request, documents, strict=True)),
     )
+
+
+async def _list_cost_increases(page: Page, budget: Budget) -> list[forecasts.CostIncrease] | None:
+    """Return None if the hub, which lists the approvals, does not answer at once."""
+    if budget.accountant == "zcdp":
+        return []
+    try:
+        async with asyncio.timeout(_HUB_TIMEOUT_SECONDS):
+            return await page.client.preview_zcdp_move(budget.dataset)
+    except (TimeoutError, RiverbendError):
+        return None
 
 
 async def _compare_accountants(page: Page, spending: Spending) -> Comparison | None:
@@ -120,7 +134,12 @@ async def change_policy(request: web.Request) -> web.Response:
     except (ConflictError, InvalidRequestError) as error:
         # In the form, a refused value would be sent again with the next change of another field.
         values = changes | {"named_caps": form.get("cap", "default")}
-        entries = ", ".join(f"{labels.get(name, name)} {values[name]}" for name in changes)
+        entries = ", ".join(
+            f"the removal of the {labels[name]}"
+            if name in labels and values[name] == "default"
+            else f"{labels.get(name, name)} {values[name]}"
+            for name in changes
+        )
         subject, _, rest = str(error).partition(" ")
         label = labels.get(subject.partition(".")[0])
         details = [f"the {label} {rest}" if label else str(error), f"Not saved: {entries}."]

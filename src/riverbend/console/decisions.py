@@ -42,6 +42,11 @@ async def show_inbox(request: web.Request) -> web.Response:
         client.list_inbox(author=page.get_text("author"), search=page.get_text("search")),
         client.list_budgets(),
     )
+    match_count, selected_ids = len(summaries), set(request.query.getall("id", []))
+    if unmatched_ids := selected_ids.difference(item.id for item in summaries):
+        summaries += (item for item in await client.list_inbox() if item.id in unmatched_ids)
+    # Only the boxes of the first page are sent with its form.
+    summaries.sort(key=lambda item: item.id not in selected_ids)
     spendings = {item.dataset: await client.get_spending(item.dataset) for item in budgets}
     rows = page.slice_rows(summaries)[0]
     previews = {
@@ -51,9 +56,11 @@ async def show_inbox(request: web.Request) -> web.Response:
     return page.render_template(
         "inbox",
         summaries=summaries,
+        match_count=match_count,
+        selected_ids=selected_ids,
         previews=previews,
         budgets={item.dataset: item for item in budgets},
-        is_full=len(summaries) == MAX_PAGE_SIZE,
+        is_full=match_count == MAX_PAGE_SIZE,
     )
 
 

@@ -17,12 +17,13 @@ from riverbend.client.affordability import get_utc_date
 from riverbend.client.asynchronous import AsyncClient
 from riverbend.client.decisions import describe_outage
 from riverbend.client.margin_steps import label_steps
+from riverbend.console.calls import PendingCall
 from riverbend.system import errors
 from riverbend.system.caches import LruCache
 from riverbend.system.text import escape_for_terminal, format_count, quote_value
 from riverbend.views.formatting import Table, describe_list_omissions, format_amount
 from riverbend.views.markup import MAX_ROW_COUNT, escape_value, render_blocks, render_table
-from riverbend.views.requests import list_declarations
+from riverbend.views.requests import list_declarations, list_parameters
 from riverbend.views.results import INTERVAL_NAME, INTERVAL_NOTE, describe_exclusion
 from riverbend.views.terms import describe_terms
 
@@ -90,6 +91,8 @@ class Console:
         self.accuracy_reports = LruCache[str, AccuracyReport](_MAX_STORED_VALUE_COUNT)
         # By the key of a form.
         self.fit_ids: dict[str, str] = {}
+        # The latest call for each question, by a digest of its arguments.
+        self.calls: dict[str, PendingCall] = {}
         # The arguments of render_template.
         self.outcomes = ValueStore[dict[str, Any]]()
         self.templates = jinja2.Environment(
@@ -108,6 +111,7 @@ class Console:
             table=lambda rows, columns: render_table(Table(rows, columns)),
             code=_mark_non_ascii,
             count=format_count,
+            parameters=list_parameters,
             exclusion=describe_exclusion,
             sentence=_format_sentence,
             step_labels=lambda runs: label_steps(client.name, runs),
@@ -154,7 +158,7 @@ class Page:
 
     def build_link(self, **changes: object) -> str:
         """Return this page's path with some query arguments changed. None removes one."""
-        arguments = {**self.request.query, "notice": None, **changes}
+        arguments = {**self.request.query, "notice": None, "id": None, **changes}
         query = urlencode({name: value for name, value in arguments.items() if value})
         return f"{self.request.path}?{query}"
 

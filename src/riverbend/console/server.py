@@ -4,6 +4,7 @@ Every path starts with a secret that is drawn at each start. A cookie would not 
 it to every port of 127.0.0.1, including one on which another local user listens.
 """
 
+import asyncio
 import contextlib
 import importlib.resources
 import logging
@@ -28,6 +29,7 @@ from riverbend.console import (
 from riverbend.console.pages import CONSOLE, Console, Page, get_error_status
 from riverbend.model.request_file import MAX_REQUEST_BYTES
 from riverbend.system.errors import InvalidRequestError, RiverbendError
+from riverbend.views.svg import CHART_STYLE
 
 _logger = logging.getLogger(__name__)
 _CALL_TIMEOUT_SECONDS = 10.0
@@ -68,6 +70,10 @@ async def serve_console(profile: str | os.PathLike[str], port: int = 0) -> Async
             yield f"http://127.0.0.1:{runner.addresses[0][1]}{console.root}/"
         finally:
             await runner.cleanup()
+            tasks = [call.task for call in console.calls.values()]
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
 
 
 def _create_app(console: Console) -> web.Application:
@@ -160,4 +166,5 @@ async def _send_static_file(request: web.Request) -> web.Response:
     if name not in _STATIC_TYPES:
         raise web.HTTPNotFound
     content = (importlib.resources.files("riverbend.console") / "static" / name).read_bytes()
+    content += CHART_STYLE.encode() if name == "console.css" else b""
     return web.Response(body=content, content_type=_STATIC_TYPES[name], charset="utf-8")

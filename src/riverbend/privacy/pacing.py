@@ -6,6 +6,7 @@ It is one more cap in the units of charges. It only refuses runs, so privacy doe
 import calendar
 import datetime
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from riverbend.privacy.charges import compute_remaining
@@ -51,10 +52,27 @@ def adjust_pace(previous: BudgetStatus, budget: BudgetStatus, day_index: int) ->
         used = pace.used if pace else 0
         pace = Pace(used + remaining * share // UNITS_PER_SHARE, used, used, day_index, day_index)
     elif pace:
-        cap = pace.cap + (remaining - compute_remaining(previous)) * share // UNITS_PER_SHARE
-        cap = min(max(cap, pace.used), pace.used + remaining)
+        cap = min(max(_scale_cap(previous, budget, pace), pace.used), pace.used + remaining)
         pace = replace(pace, cap=cap, start_used=min(pace.start_used, cap))
     return replace(budget, pace=pace)
+
+
+def _scale_cap(previous: BudgetStatus, budget: BudgetStatus, pace: Pace) -> int:
+    change = compute_remaining(budget) - compute_remaining(previous)
+    offset = (previous.policy.pace_offset or 0) - (budget.policy.pace_offset or 0)
+    return pace.cap + offset + change * (budget.policy.paced_share or 0) // UNITS_PER_SHARE
+
+
+def add_pace_offset(previous: BudgetStatus, policy: Policy) -> Policy:
+    """Return policy, which replaces that of previous, with what adjust_pace would clamp away."""
+    budget = replace(previous, policy=replace(policy, pace_offset=UNSET))
+    pace = adjust_pace(previous, budget, 0).pace
+    if not (pace and previous.pace and policy.paced_share == previous.policy.paced_share):
+        return budget.policy
+    if compute_remaining(budget) == compute_remaining(previous):
+        return policy
+    offset = _scale_cap(previous, budget, previous.pace) - pace.cap
+    return replace(policy, pace_offset=offset or UNSET)
 
 
 def set_day(budget: BudgetStatus, day_index: int) -> BudgetStatus:

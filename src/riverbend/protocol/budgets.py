@@ -60,14 +60,18 @@ class Policy(msgspec.Struct, frozen=True):
     )
     # The most that one researcher may spend on all requests with collaborators = "all".
     library_cap: Count | msgspec.UnsetType = msgspec.UNSET
+    # What a change of the budget has left out of Pace.cap, which a later change gives back. It is
+    # set by the hospital, and negative if the cap stayed higher. UNSET is 0.
+    pace_offset: int | msgspec.UnsetType = msgspec.UNSET
 
     def clear_move(self) -> "Policy":
         """Return the policy that a later year continues."""
-        return msgspec.structs.replace(self, zcdp_move=msgspec.UNSET)
+        return msgspec.structs.replace(self, zcdp_move=msgspec.UNSET, pace_offset=msgspec.UNSET)
 
     def list_fields(self) -> tuple[str, ...]:
         """Return the names that get_field has a value for."""
-        names = [name for name in self.__struct_fields__ if name not in ("named_caps", "zcdp_move")]
+        other_names = ("named_caps", "zcdp_move", "pace_offset")
+        names = [name for name in self.__struct_fields__ if name not in other_names]
         return (*names, *(NAMED_CAP_PREFIX + name for name in self.named_caps or ()))
 
     def get_researcher_cap(self, researcher: str) -> int | None:
@@ -88,7 +92,7 @@ class Policy(msgspec.Struct, frozen=True):
         """Return the policy with some fields replaced. NAMED_CAP_PREFIX + NAME is one named cap."""
         fields = msgspec.structs.asdict(self)
         caps = dict(fields.pop("named_caps") or {})
-        del fields["zcdp_move"]
+        del fields["zcdp_move"], fields["pace_offset"]
         for name, value in changes.items():
             if name.startswith(NAMED_CAP_PREFIX):
                 caps[name.removeprefix(NAMED_CAP_PREFIX)] = value
@@ -108,7 +112,9 @@ class Policy(msgspec.Struct, frozen=True):
             policy = msgspec.convert(fields, Policy)
         except msgspec.ValidationError as error:
             raise InvalidRequestError(f"invalid policy: {error}") from None
-        return msgspec.structs.replace(policy, zcdp_move=self.zcdp_move)
+        return msgspec.structs.replace(
+            policy, zcdp_move=self.zcdp_move, pace_offset=self.pace_offset
+        )
 
     def get_escrow_window(self) -> int:
         """Return the most epsilon in envelopes that have been sent and have no verdict."""

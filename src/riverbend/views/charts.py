@@ -130,7 +130,7 @@ def build_chart(
         ", ".join(map(_label_key, panel_names, values)): sorted(points)
         for values, points in list(groups.items())[:MAX_PANEL_COUNT]
     }
-    panels, y_range, is_clipped = _clip_intervals(panels, noise_width)
+    panels, y_range, is_clipped = _clip_intervals(panels, noise_width, style != "steps")
     if is_clipped:
         notes.append("The widest intervals are shortened; the table has their ends.")
     if any(point.is_at_bound for points in panels.values() for point in points):
@@ -146,6 +146,15 @@ def build_chart(
         y_range=y_range,
         notes=[escape_for_terminal(note) for note in notes],
     )
+
+
+def build_estimates_chart(keys: Sequence[str], rows: Rows, is_stepped: bool) -> Chart | None:
+    """Return the chart of an estimator's rows, or None unless they have several estimates."""
+    if sum(row["estimate"] is not None for row in rows) < 2:
+        return None
+    intervals = [{"estimate": (row["low"], row["high"])} for row in rows]
+    values = [{name: row[name] for name in (*keys, "estimate")} for row in rows]
+    return build_chart("estimate", values, intervals, is_stepped)
 
 
 def list_x_ticks(chart: Chart, max_count: int) -> list[tuple[float, str]]:
@@ -266,11 +275,11 @@ def _compute_median_width(column: str, intervals: Rows) -> float:
 
 
 def _clip_intervals(
-    panels: dict[str, list[Point]], noise_width: float
+    panels: dict[str, list[Point]], noise_width: float, includes_zero: bool
 ) -> tuple[dict[str, list[Point]], tuple[float, float], bool]:
-    """Choose a y range that includes 0, and that no single wide interval can flatten."""
+    """Choose a y range that no single wide interval can flatten."""
     points = [point for group in panels.values() for point in group]
-    values = [0.0, *(point.value for point in points)]
+    values = [point.value for point in points] + [0.0] * includes_zero
     slack = max(max(values) - min(values), noise_width) or 1.0
     lowest, highest = min(point.low for point in points), max(point.high for point in points)
     bottom = max(min(lowest, *values), min(values) - slack)

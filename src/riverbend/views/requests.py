@@ -1,5 +1,6 @@
 """The parts of a request's report that the terminal, the console and notebooks share."""
 
+import re
 from collections.abc import Sequence
 from decimal import Decimal
 
@@ -22,11 +23,19 @@ def build_noise_section(errors: Sequence[ErrorEstimate]) -> Section:
     return Section("Expected noise (95%, per cell, if every dataset contributes)", lines)
 
 
+def list_parameters(statistic: Statistic) -> list[tuple[str, ParameterDomain]]:
+    """Return the author's parameters as the SQL first names them. A request stores them sorted."""
+    names = re.findall(r"\$(\w+)", statistic.sql.lower())
+    indexes = {name: index for index, name in enumerate(dict.fromkeys(names))}
+    items = sorted(statistic.own_parameters.items())
+    return sorted(items, key=lambda item: indexes.get(item[0].lower(), len(indexes)))
+
+
 def list_declarations(statistic: Statistic) -> list[str]:
     """Return one line for each declaration beside the SQL. No value is abbreviated."""
     lines = [
         f"parameter {name}: {_describe_parameter(domain)}"
-        for name, domain in sorted(statistic.own_parameters.items())
+        for name, domain in list_parameters(statistic)
     ]
     if model := statistic.model:
         lines[:0] = [f"{model.family} model: {model.formula}", f"rounds: {model.round_count}"]

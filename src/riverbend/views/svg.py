@@ -1,4 +1,4 @@
-"""Charts as inline SVG. The console's style sheet has the colors and line widths."""
+"""Charts as inline SVG. CHART_STYLE has the colors and line widths."""
 
 import datetime
 import math
@@ -7,7 +7,7 @@ from decimal import Decimal
 
 from markupsafe import Markup
 
-from riverbend.views.charts import Chart, Shape, list_shapes, list_x_ticks
+from riverbend.views.charts import SERIES_COLORS, Chart, Shape, list_shapes, list_x_ticks
 from riverbend.views.markup import render_element
 from riverbend.views.results import INTERVAL_NAME
 
@@ -18,6 +18,25 @@ _RIGHT_MARGIN = 30
 _CHARACTER_WIDTH = 7
 _WIDTH_PER_LINE_TICK = 120
 _FULL_WIDTH, _PANEL_WIDTH = 1000, 490
+CHART_STYLE = (
+    "".join(
+        f".series-{index} {{ --series: {color}; }}\n" for index, color in enumerate(SERIES_COLORS)
+    )
+    + """
+.legend { display: flex; flex-wrap: wrap; gap: 4px 16px; font-size: 13px; }
+.legend span::before { content: ""; display: inline-block; width: 10px; height: 10px;
+  margin-right: 6px; background: var(--series); border-radius: 50%; }
+.chart { display: block; width: 100%; overflow: visible; }
+.chart text { fill: var(--muted, gray); font-size: 12px; }
+.chart path { fill: none; stroke: var(--series); stroke-linecap: round; stroke-linejoin: round; }
+.chart .grid { stroke: var(--border, gainsboro); }
+.chart .band { fill: var(--series); stroke: none; opacity: 0.18; }
+.chart .line { stroke-width: 1.6; }
+.chart .limit { stroke-width: 1.5; stroke-dasharray: 6 6; }
+.chart .interval, .chart .bound { stroke-width: 2; }
+.chart .point { stroke-width: 8; }
+"""
+)
 
 
 def render_chart(chart: Chart) -> Markup:

@@ -40,7 +40,22 @@ function restoreSelection() {
 
 // Replace the parts of a review that depend on the ticked requests. Stale ones stay hidden.
 let latestTotalsQuery;
-async function updateTotals(form) {
+let totalsUpdate;
+function updateTotals(form) {
+  const update = (totalsUpdate = replaceTotals(form).finally(() => {
+    if (totalsUpdate === update) totalsUpdate = undefined;
+  }));
+}
+
+// The totals can have a box that must be ticked, so a decision waits until they are shown.
+async function submitAfterTotals(button) {
+  button.setAttribute("aria-busy", "true");
+  while (totalsUpdate) await totalsUpdate;
+  button.removeAttribute("aria-busy");
+  if (!button.disabled) button.form.requestSubmit(button);
+}
+
+async function replaceTotals(form) {
   const parts = [...document.querySelectorAll("[data-follows-selection]")];
   if (!parts.length) return;
   const query = new URLSearchParams({ action: form.querySelector("[name=action]").value });
@@ -54,8 +69,11 @@ async function updateTotals(form) {
   for (const part of parts) part.replaceWith(page.getElementById(part.id));
 }
 
+// The browser itself follows a redirect, so that the address and the notice are the next page's.
 async function fetchPage(address) {
-  const text = await fetch(address).then((reply) => reply.ok && reply.text()).catch(() => null);
+  const readReply = (reply) =>
+    reply.type === "opaqueredirect" ? new Promise(() => location.reload()) : reply.ok && reply.text();
+  const text = await fetch(address, { redirect: "manual" }).then(readReply).catch(() => null);
   document.getElementById("offline").hidden = Boolean(text);
   return text && new DOMParser().parseFromString(text, "text/html");
 }
@@ -153,14 +171,27 @@ document.addEventListener("change", ({ target }) => {
 editor?.form.addEventListener("input", saveDraft);
 editor?.addEventListener("scroll", updateEditor);
 
-document.addEventListener("click", ({ target }) => {
+document.addEventListener("click", (event) => {
+  const { target } = event;
+  if (totalsUpdate && target.matches("button[name=action]")) {
+    event.preventDefault();
+    submitAfterTotals(target);
+  }
   if (target.matches("[data-reload]")) location.reload();
   if (target.matches("[data-back]")) history.back();
   if (target.matches("[data-discard-draft]")) discardDraft();
   if (target.matches("[data-undo-discard]")) undoDiscard();
 });
 
-document.addEventListener("submit", ({ submitter }) => submitter?.setAttribute("aria-busy", "true"));
+// A download does not leave the page, so nothing would clear the flag.
+document.addEventListener("submit", ({ submitter }) => {
+  if (submitter && !submitter.matches("[data-download]")) submitter.setAttribute("aria-busy", "true");
+});
+
+document.addEventListener("formdata", ({ target, formData }) => {
+  if (!target.matches("[data-keeps-selection] form")) return;
+  for (const box of listSelectionBoxes()) if (box.checked) formData.append("id", box.value);
+});
 
 window.addEventListener("pageshow", () => {
   for (const button of document.querySelectorAll("[aria-busy]")) button.removeAttribute("aria-busy");

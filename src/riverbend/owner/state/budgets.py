@@ -1,5 +1,6 @@
 """Budgets by dataset and year: their policy, and what has been spent against them."""
 
+import bisect
 import collections
 import datetime
 import functools
@@ -38,6 +39,16 @@ def _list_usage_scopes(budget: BudgetStatus) -> dict[str, tuple[str, ...]]:
     if policy.paced_share:
         scopes["paced_today"] = (pacing.get_daily_scope(budget),)
     return scopes
+
+
+def _describe_minimum(budget: BudgetStatus) -> str:
+    total = charges.add_reserve(budget)
+
+    def is_sufficient(limit: int) -> bool:
+        return charges.is_within_budget(replace(total, policy=replace(total.policy, budget=limit)))
+
+    minimum = bisect.bisect_left(range(budget.policy.budget), True, key=is_sufficient)
+    return f"the least budget is {format_epsilon(minimum)}"
 
 
 class Budgets:
@@ -226,11 +237,12 @@ class Budgets:
                 f"the accountant is fixed for {budget.year}, since a restore may have lost a debit"
             )
         if not charges.is_within_budget(replace(budget, policy=policy)):
-            spent = budget.spent
-            remark = "; under zcdp, its rho is less than the debits'" * (spent <= policy.budget)
+            spent = f"{format_epsilon(budget.spent)} of {format_epsilon(budget.policy.budget)}"
+            cause = f"is below what is already spent, {spent}"
+            if budget.spent <= policy.budget:
+                cause = f"has less rho than the debits have taken under zcdp, which charged {spent}"
             raise ConflictError(
-                f"budget {format_epsilon(policy.budget)} is below what is already spent, "
-                f"{format_epsilon(spent)} of {format_epsilon(budget.policy.budget)}{remark}"
+                f"budget {format_epsilon(policy.budget)} {cause}; {_describe_minimum(budget)}"
             )
         # A reserved debit is spent if its run is resumed, or if a closure that lists it returns.
         total = charges.add_reserve(replace(budget, policy=policy))
@@ -238,7 +250,9 @@ class Budgets:
             raise ConflictError(
                 f"budget {format_epsilon(policy.budget)} does not cover what is already spent or "
                 f"reserved, {format_epsilon(total.spent)} of {format_epsilon(budget.policy.budget)}"
+                f"; {_describe_minimum(budget)}"
             )
+        policy = pacing.add_pace_offset(budget, policy)
         return entries.PolicyEntry(author, dataset, self.year, policy, tuple(sorted(changes)))
 
     def build_confirmation(
