@@ -7,8 +7,13 @@ import pytest
 from riverbend.engine.synthetic import create_synthetic_snapshot
 from riverbend.model.schema import load_schema
 from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.tiles import builder
 from riverbend.storage.tiles.arrangement import arrange_members
-from riverbend.storage.tiles.builder import build_tile_set
+from riverbend.storage.tiles.heavy_region import (
+    COVERED_ROW_COUNT,
+    THRESHOLD_DISTANCE,
+    compute_heavy_capacity,
+)
 from riverbend.storage.tiles.layouts import list_tile_layouts
 from riverbend.storage.tiles.tile_set import (
     LANE_COUNT,
@@ -19,6 +24,8 @@ from riverbend.storage.tiles.tile_set import (
 )
 from riverbend.storage.writer import write_snapshot
 from tests.data.samples import SCHEMA, generate_table
+
+ROW_LIMIT = SCHEMA.get_patient_row_limit()
 
 
 def write_visits(directory, row_counts, **options):
@@ -87,15 +94,17 @@ def read_stored_patients(snapshot, segment_index, layout):
 def check_all_layouts(snapshot):
     for layout in list_tile_layouts(snapshot.schema):
         for segment_index in range(len(snapshot.segments)):
-            tile_set = build_tile_set(snapshot, segment_index, layout)
+            tile_set = snapshot.get_tile_set(segment_index, layout)
             expected = read_stored_patients(snapshot, segment_index, layout)
             assert all(
                 array.ctypes.data % 64 == 0 for array in tile_set.arrays.values() if len(array)
             )
             for partition in range(layout.count_partitions()):
+                if not any(ranges := tile_set.locate_partition(partition)):
+                    assert not expected[partition]
+                    continue
                 light, heavy = (
-                    read_tiled_patients(snapshot, layout, tile_set, tiles)
-                    for tiles in tile_set.locate_partition(partition)
+                    read_tiled_patients(snapshot, layout, tile_set, tiles) for tiles in ranges
                 )
                 assert light + heavy == expected[partition]
                 assert all(max(map(len, tables)) <= LIGHT_ROW_LIMIT for _, *tables in light)
@@ -116,13 +125,53 @@ def test_tables_share_one_order_of_patients(tmp_path):
     check_all_layouts(open_snapshot(tmp_path / snapshot_id))
 
 
-def test_order_follows_from_the_key(tmp_path):
-    snapshot, layout = write_visits(tmp_path, [2] * 100), list_tile_layouts(SCHEMA)[0]
-    first, second, third = (
-        build_tile_set(snapshot, 0, layout, key).arrays["seeds"].tolist()
-        for key in (b"a", b"a", b"b")
-    )
-    assert first == second != third
+def test_order_is_equal_on_all_replicas_and_follows_from_the_salt(tmp_path):
+    def list_seeds(name, salt):
+        snapshot = write_visits(tmp_path / name, [2] * 100, salt=salt)
+        return snapshot.get_tile_set(0, list_tile_layouts(SCHEMA)[0]).arrays["seeds"].tolist()
+
+    first, second, third = map(list_seeds, "abc", ["1", "1", "2"])
+    assert first == second != third and sorted(first) == sorted(third)
+
+
+def test_capacity_holds_any_heavy_patients():
+    random = np.random.default_rng(0)
+    for count in [1, 2, 32, 33, 65, 300, 3_000]:
+        for row_counts in (
+            np.full(count, ROW_LIMIT),
+            np.append(np.full(count, LIGHT_ROW_LIMIT + 1), ROW_LIMIT),
+            random.integers(LIGHT_ROW_LIMIT + 1, ROW_LIMIT, count),
+        ):
+            members, _ = arrange_members([row_counts], row_counts * 0, 1, row_counts * 0)
+            steps = np.append(row_counts, 0)[members].reshape(-1, LANE_COUNT).max(axis=1).sum()
+            assert steps <= ROW_LIMIT + row_counts.sum() // LANE_COUNT
+            capacity = compute_heavy_capacity(row_counts.sum(), ROW_LIMIT, random.bytes(8))
+            assert ROW_LIMIT + row_counts.sum() // LANE_COUNT <= capacity
+
+
+def test_capacity_changes_only_at_secret_thresholds():
+    def count_changes(row_count):
+        sizes = row_count, row_count + ROW_LIMIT
+        pairs = ({compute_heavy_capacity(n, ROW_LIMIT, b"%d" % k) for n in sizes} for k in keys)
+        return sum(len(pair) > 1 for pair in pairs)
+
+    keys = range(2_000)
+    assert count_changes(0) == count_changes(COVERED_ROW_COUNT - ROW_LIMIT) == 0
+    expected = len(keys) * ROW_LIMIT / THRESHOLD_DISTANCE
+    for row_count in range(COVERED_ROW_COUNT, 2_000_000, 170_001):
+        assert expected / 2 < count_changes(row_count) < 1.5 * expected
+    # No capacity shows where a threshold is.
+    assert len({compute_heavy_capacity(1_000_000, ROW_LIMIT, b"%d" % key) for key in keys}) == 2
+    assert compute_heavy_capacity(0, LIGHT_ROW_LIMIT, b"") == 0
+
+
+def test_every_import_of_a_hospital_has_the_same_thresholds(tmp_path, monkeypatch):
+    secrets = []
+    monkeypatch.setattr(builder, "compute_heavy_capacity", lambda *x: secrets.append(x[-1]) or 0)
+    for secret, salt in ((b"a", "1"), (b"a", "2"), (b"b", "1")):
+        snapshot = write_visits(tmp_path, [1], threshold_secret=secret, salt=salt)
+        snapshot.get_tile_set(0, list_tile_layouts(SCHEMA)[0])
+    assert secrets[0] == secrets[1] != secrets[2]
 
 
 @pytest.mark.parametrize("row_count", [1, 5, 100, LIGHT_ROW_LIMIT, LIGHT_ROW_LIMIT + 1])
@@ -142,12 +191,8 @@ def test_one_patient_changes_only_the_tiles_of_her_class(row_count):
 
 
 def test_partition_is_found_only_if_it_has_all_admitted_rows():
-    _, by_category, by_letter, by_type, by_listed_types = list_tile_layouts(SCHEMA)
-    partition = by_category.find_partition(["E11"])
-    assert partition is not None
-    assert by_category.find_partition(["E11.9"], ["E11", "E11."]) == partition
-    assert by_category.find_partition(prefixes=["E1"]) is None
-    assert by_category.find_partition(["E11", "E10"]) is None
+    _, by_letter, by_type, by_listed_types = list_tile_layouts(SCHEMA)
+    assert by_letter.find_partition(["E11", "I10"]) is None
     assert by_letter.find_partition(["E10"], ["E1"]) == by_letter.assign_partition("E11.9")
     assert by_letter.find_partition(prefixes=[""]) is None
     assert by_type.find_partition(["inpatient"]) == 1

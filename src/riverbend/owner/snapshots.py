@@ -12,7 +12,7 @@ import logging
 import os
 import shutil
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -29,7 +29,9 @@ from riverbend.storage.format import (
     list_file_versions,
     parse_manifest,
 )
-from riverbend.storage.sealed_chunks import SealedChunk
+from riverbend.storage.sealed_chunks import SealedChunk, copy_ranges
+from riverbend.storage.tiles.chunks import derive_chunks
+from riverbend.storage.tiles.groups import list_source_groups
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.errors import (
     ConflictError,
@@ -146,15 +148,28 @@ class SnapshotStore:
     def load_chunks(
         self, snapshot_id: str, segment_index: int, groups: Iterable[ArrayGroup]
     ) -> list[SealedChunk]:
-        """Return a verified copy of each of a segment's groups. Call this in a thread."""
+        """Return a verified copy of each of a segment's stored groups. Call this in a thread."""
         manifest = self.get_manifest(snapshot_id)
         path = self._directory / snapshot_id / manifest.segments[segment_index].file_name
         source = get_checksum_path(self._verification_directory, snapshot_id), manifest
         layouts = (locate_group(manifest, segment_index, group) for group in groups)
         return [
-            SealedChunk(path, read_checksums(*source, segment_index, layout.ranges))
+            copy_ranges(path, read_checksums(*source, segment_index, layout.ranges))
             for layout in layouts
         ]
+
+    def load_tiles(
+        self, snapshot_id: str, segment_index: int, groups: Sequence[ArrayGroup]
+    ) -> tuple[list[SealedChunk], float]:
+        """Like load_chunks, for groups of tiles. Also return another process's CPU seconds."""
+        source_groups = list_source_groups(self.get_manifest(snapshot_id).schema, groups)
+        sources = self.load_chunks(snapshot_id, segment_index, source_groups)
+        pairs = zip(source_groups, sources, strict=True)
+        try:
+            return derive_chunks(self._directory / snapshot_id, segment_index, pairs, groups)
+        finally:
+            for chunk in sources:
+                chunk.close()
 
     async def verify_installed_snapshots(self) -> None:
         """Verify what is on disk, newest first, before the replica knows which it needs."""

@@ -12,6 +12,7 @@ from riverbend.model.schema import Column, Schema
 from riverbend.storage.checksums import PAGE_BYTES
 from riverbend.storage.format import (
     FILE_PADDING,
+    MAX_PLANE_COUNT,
     MONTH_SUFFIX,
     SEGMENT_ROW_COUNT,
     Manifest,
@@ -37,6 +38,8 @@ class ArrayGroup(NamedTuple):
     index_column: str
     column: str
     row_bits: int
+    # The tile layout, or None for stored arrays. See tiles/groups.py.
+    layout_number: int | None = None
 
 
 class GroupLayout(NamedTuple):
@@ -49,7 +52,7 @@ class GroupLayout(NamedTuple):
 
 @functools.lru_cache(16)
 def list_array_groups(schema: Schema) -> tuple[ArrayGroup, ...]:
-    """Return all groups that a segment can have. A group's number is its index here."""
+    """Return all stored groups that a segment can have. A group's number is its index here."""
     groups = [ArrayGroup(None, "", "", _TABLE_BITS)] if schema.tables else []
     for table_index, table in enumerate(schema.list_tables()):
         columns = [item for item in table.columns if item.name != table.privacy_unit]
@@ -67,16 +70,26 @@ def list_array_groups(schema: Schema) -> tuple[ArrayGroup, ...]:
     return tuple(groups)
 
 
+def count_code_bits(column: Column) -> int:
+    """Return the width of a column's codes, as far as the schema determines it."""
+    if not (value_count := _count_declared_values(column)):
+        return _OPEN_DOMAIN_BITS
+    return get_plane_count(value_count, column.nullable) or get_bit_width(value_count)
+
+
+def _count_declared_values(column: Column) -> int:
+    if column.type in ("identifier", "text"):
+        return len(column.values)
+    return column.maximum - column.minimum + 1
+
+
 def _count_row_bits(table: Schema, column: Column, may_have_tree: bool) -> int:
     month_bits = _MONTH_BITS * (column.name == table.order_column and column.type == "date")
-    if column.type == "identifier" or (column.type == "text" and not column.values):
-        return _OPEN_DOMAIN_BITS + column.nullable
-    value_count = len(column.values) or column.maximum - column.minimum + 1
-    if plane_count := get_plane_count(value_count, column.nullable):
-        return plane_count + month_bits
-    bit_width = get_bit_width(value_count)
+    if (bit_width := count_code_bits(column)) <= MAX_PLANE_COUNT:
+        return bit_width + month_bits
     has_tree = may_have_tree and column.type != "text" and bit_width <= _MAX_TREE_BITS
-    return bit_width + column.nullable + has_tree * value_count.bit_length() + month_bits
+    tree_bits = has_tree * _count_declared_values(column).bit_length()
+    return bit_width + column.nullable + tree_bits + month_bits
 
 
 def select_array_groups(

@@ -154,6 +154,8 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     importer_version: int = 0
     # Random, so that the id does not show whether two imports have equal rows.
     salt: str = ""
+    # From the hospital's secret, so that every import has the same thresholds for heavy tiles.
+    threshold_seed: str = ""
 
 
 def count_table_rows(manifest: Manifest) -> dict[str, int]:

@@ -41,32 +41,30 @@ def _report_swap() -> None:
 
 
 class SealedChunk:
-    """A sealed memfd with ranges of the file at path. Damage raises SnapshotError."""
+    """A memfd that is filled once and then sealed. Damage raises SnapshotError."""
 
-    def __init__(self, path: Path, ranges: Sequence[CheckedRange]) -> None:
-        self._ranges = ranges
-        self.size = sum(item.end - item.start for item in ranges)
+    def __init__(self) -> None:
+        self.size = 0
         self.descriptor = os.memfd_create("riverbend-rows", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
-        resources = ExitStack()
-        resources.callback(os.close, self.descriptor)
-        weakref.finalize(self, _unused_resources.append, resources)
-        allocate_huge_pages(self.descriptor, self.size)
-        with path.open("rb") as file:
-            for start, end, *_ in ranges:
-                while start < end:
-                    if not (
-                        count := os.sendfile(self.descriptor, file.fileno(), start, end - start)
-                    ):
-                        raise SnapshotError(f"{path} ends at byte {start}, expected {end} or more")
-                    start += count
-        self.size = os.fstat(self.descriptor).st_size
+        self._ranges: Sequence[CheckedRange] = ()
+        self._resources = ExitStack()
+        self._resources.callback(os.close, self.descriptor)
+        weakref.finalize(self, _unused_resources.append, self._resources)
+
+    def seal(self, ranges: Sequence[CheckedRange]) -> None:
+        """Forbid any further change, and verify that the memory is the concatenation of ranges."""
         fcntl.fcntl(self.descriptor, fcntl.F_ADD_SEALS, _SEALS)
+        self._ranges, self.size = ranges, os.fstat(self.descriptor).st_size
         if may_swap():
             try:
-                resources.enter_context(map_chunk(self.descriptor, _MAP_LOCKED))
+                self._resources.enter_context(map_chunk(self.descriptor, _MAP_LOCKED))
             except OSError:
                 _report_swap()
         self.verify_content()
+
+    def close(self) -> None:
+        """Free the memory now, unless another process maps it."""
+        self._resources.close()
 
     def verify_content(self) -> None:
         """Raise SnapshotError unless the memory has the checksums of its ranges."""
@@ -75,3 +73,17 @@ class SealedChunk:
             for item in self._ranges:
                 with view[offset : (offset := offset + item.end - item.start)] as content:
                     item.verify_content(content)
+
+
+def copy_ranges(path: Path, ranges: Sequence[CheckedRange]) -> SealedChunk:
+    """Return a verified chunk with ranges of the file at path."""
+    chunk = SealedChunk()
+    allocate_huge_pages(chunk.descriptor, sum(item.end - item.start for item in ranges))
+    with path.open("rb") as file:
+        for start, end, *_ in ranges:
+            while start < end:
+                if not (count := os.sendfile(chunk.descriptor, file.fileno(), start, end - start)):
+                    raise SnapshotError(f"{path} ends at byte {start}, expected {end} or more")
+                start += count
+    chunk.seal(ranges)
+    return chunk

@@ -4,7 +4,7 @@ import contextlib
 import functools
 import hashlib
 import os
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from riverbend.model.schema import Column
+from riverbend.storage.array_groups import ArrayGroup, locate_group
 from riverbend.storage.checksums import verify_segment_hashes
 from riverbend.storage.format import (
     MANIFEST_NAME,
@@ -22,6 +23,9 @@ from riverbend.storage.format import (
     parse_manifest,
 )
 from riverbend.storage.mapped_segment import MappedSegment, compute_ordinals, map_file
+from riverbend.storage.tiles.builder import TileSource, build_tile_set
+from riverbend.storage.tiles.layouts import TileLayout, list_tile_layouts
+from riverbend.storage.tiles.tile_set import TileSet, decode_arrays
 from riverbend.storage.validation import validate_arrays, validate_manifest, validate_row_totals
 
 if TYPE_CHECKING:
@@ -47,6 +51,36 @@ class Snapshot:
         self._tables = {
             table.schema.table: Snapshot(directory, snapshot_id, table) for table in manifest.tables
         }
+        self._tile_sets: dict[tuple[int, TileLayout], TileSet] = {}
+
+    def attach_chunk(
+        self, segment_index: int, group: ArrayGroup, chunk: memoryview
+    ) -> Callable[[], None]:
+        """Read the arrays of group from chunk. Return the function that detaches them."""
+        if group.layout_number is not None:
+            layout = list_tile_layouts(self.schema)[group.layout_number]
+            return _add_items(self.get_tile_set(segment_index, layout).arrays, decode_arrays(chunk))
+        table = self
+        if group.table_index is not None:
+            table = self.get_table(self.schema.list_tables()[group.table_index].table)
+        offsets = locate_group(self.manifest, segment_index, group).array_offsets
+        buffers = {name: (chunk, offset) for name, offset in offsets.items()}
+        return _add_items(table.segments[segment_index].buffers, buffers)
+
+    def get_tile_set(self, segment_index: int, layout: TileLayout) -> TileSet:
+        """Return the tiles of the attached chunks or, after map_files, all tiles of layout."""
+        if (key := (segment_index, layout)) not in self._tile_sets:
+            source = self.get_tile_source(segment_index)
+            self._tile_sets[key] = build_tile_set(source, layout) if self.reads_files else TileSet()
+        return self._tile_sets[key]
+
+    def get_tile_source(self, segment_index: int) -> TileSource:
+        """Return the stored arrays from which a segment's tiles are derived."""
+        tables = {
+            table.schema.table: (table.columns, table.segments[segment_index])
+            for table in self._tables.values() or (self,)
+        }
+        return TileSource(self.manifest, self.row_digest, segment_index, tables)
 
     def map_files(self) -> None:
         """Read all arrays from the files themselves, which a worker never does."""
@@ -116,6 +150,17 @@ class Snapshot:
             arrays["_ordinal"] = pyarrow.array(compute_ordinals(offsets).astype(np.int64))
             arrays["_seed"] = pyarrow.array(segment.read_array("seeds").astype(np.int64)[patients])
             yield pyarrow.RecordBatch.from_pydict(arrays)
+
+
+def _add_items(target: dict[str, Any], items: dict[str, Any]) -> Callable[[], None]:
+    """Add items to target, and return the function that removes them."""
+
+    def remove_items() -> None:
+        for name in items:
+            del target[name]
+
+    target.update(items)
+    return remove_items
 
 
 def _decode_codes(codes: NDArray[np.int64], stored: StoredColumn, column: Column) -> Any:

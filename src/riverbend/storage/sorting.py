@@ -1,10 +1,15 @@
 """Sorts rows by packing their keys and row number into a word, which NumPy sorts with SIMD."""
 
+from __future__ import annotations
+
 from collections.abc import Sequence
+from typing import TYPE_CHECKING
 
 import numpy as np
 
-from riverbend.storage.arrow_columns import Array
+# The process that derives tiles needs no Arrow.
+if TYPE_CHECKING:
+    from riverbend.storage.arrow_columns import Array
 
 
 def sort_rows(keys: Sequence[Array]) -> Array:

@@ -22,3 +22,7 @@ class ThresholdKey:
         """Return a factor from 1 to 1.25 for the threshold name, over row_count rows."""
         seed = int.from_bytes(hmac.digest(self.secret, name.encode(), "sha256")[:8], "little")
         return 1 + seed / 2**66 if row_count > _MAX_COVERED_ROW_COUNT else 1.0
+
+    def derive_seed(self) -> str:
+        """Return Manifest.threshold_seed, which reveals no factor."""
+        return hmac.digest(self.secret, b"seed", "sha256").hex() if self.secret else ""

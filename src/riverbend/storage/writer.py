@@ -120,7 +120,8 @@ def write_snapshot(
         row_counts = np.sum([spill.bucket_row_counts for spill in spills], axis=0)
         total_row_count = int(row_counts.sum())
         block_row_count = max(_BLOCK_ROW_COUNT, total_row_count // _MAX_BLOCK_COUNT)
-        groups = _divide_buckets(row_counts, segment_row_count, ThresholdKey(threshold_secret))
+        key = ThresholdKey(threshold_secret)
+        groups = _divide_buckets(row_counts, segment_row_count, key)
         thread_count = min(max(3, count_cores() // max(len(groups), 1)), _MAX_SEGMENT_THREAD_COUNT)
 
         def read_rows(table: Schema) -> Iterator[EncodedRows]:
@@ -157,7 +158,7 @@ def write_snapshot(
             declared = schema.declared_schema or schema
             verified_schema = msgspec.structs.replace(verified_schema, declared_schema=declared)
         layout = dataclasses.replace(layout, schema=verified_schema)
-        return publish_snapshot(staging_directory, layout, segments, salt)
+        return publish_snapshot(staging_directory, layout, segments, salt, key.derive_seed())
 
 
 def get_segment_path(staging_directory: Path, segment_index: int) -> Path:
@@ -187,10 +188,15 @@ def create_staging_directory(output_directory: Path) -> Iterator[Path]:
 
 
 def publish_snapshot(
-    staging_directory: Path, layout: Layout, segments: list[WrittenSegment], salt: str = ""
+    staging_directory: Path,
+    layout: Layout,
+    segments: list[WrittenSegment],
+    salt: str = "",
+    threshold_seed: str = "",
 ) -> str:
     """Add the manifest, rename staging_directory to the snapshot's id, and return that id."""
-    manifest = msgspec.structs.replace(_build_manifest(layout, segments), salt=salt)
+    manifest = _build_manifest(layout, segments)
+    manifest = msgspec.structs.replace(manifest, salt=salt, threshold_seed=threshold_seed)
     content = msgspec.json.encode(manifest, order="deterministic")
     replace_file(staging_directory / MANIFEST_NAME, content)
     directory = staging_directory.with_name(hashlib.sha256(content).hexdigest())

@@ -1,28 +1,47 @@
 """Derives tiles from the arrays of a segment."""
 
 import hashlib
-import secrets
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from riverbend.storage.format import ARRAY_ALIGNMENT, FILE_PADDING, StoredColumn, get_bit_width
-from riverbend.storage.snapshot import Snapshot
+from riverbend.storage.format import (
+    ARRAY_ALIGNMENT,
+    FILE_PADDING,
+    Manifest,
+    StoredColumn,
+    get_bit_width,
+)
+from riverbend.storage.mapped_segment import MappedSegment
 from riverbend.storage.sorting import mark_changes, sort_rows
 from riverbend.storage.tiles.arrangement import arrange_members
-from riverbend.storage.tiles.layouts import TileLayout
+from riverbend.storage.tiles.heavy_region import compute_heavy_capacity
+from riverbend.storage.tiles.layouts import TileLayout, list_tile_layouts
 from riverbend.storage.tiles.tile_set import (
+    CAPACITY_NAME,
     LANE_COUNT,
+    LIGHT_ROW_LIMIT,
     PARTITIONS_NAME,
     SEEDS_NAME,
+    Arrays,
     TileSet,
     get_offsets_name,
     get_presence_name,
     list_column_array_names,
 )
 
-Arrays = dict[str, NDArray[Any]]
+_NO_ROW = 2**31 - 1
+
+
+class TileSource(NamedTuple):
+    """One segment of a snapshot."""
+
+    manifest: Manifest
+    row_digest: bytes
+    segment_index: int
+    # By table: its columns by name, and its arrays.
+    tables: dict[str, tuple[dict[str, StoredColumn], MappedSegment]]
 
 
 class _Members(NamedTuple):
@@ -37,68 +56,89 @@ class _Members(NamedTuple):
 
 
 class TileBuilder:
-    """Builds one segment's arrays in one layout. An equal order_key gives an equal order."""
+    """Builds one segment's arrays in one layout.
 
-    def __init__(
-        self, snapshot: Snapshot, segment_index: int, layout: TileLayout, order_key: bytes
-    ) -> None:
-        self._snapshot, self._segment_index, self._layout = snapshot, segment_index, layout
-        seeds = snapshot.segments[segment_index].read_array(SEEDS_NAME)
-        members = self._list_index_members() if layout.index_column else self._list_patients()
-        stream = hashlib.shake_128(b"%d/%b" % (segment_index, order_key)).digest(8 * len(seeds))
-        secret_ranks = (np.frombuffer(stream, np.int64) & 2**63 - 1).take(members.patients)
+    The order follows from the snapshot alone, so that replicas can divide the tiles among them.
+    """
+
+    def __init__(self, source: TileSource, layout: TileLayout) -> None:
+        self._source, self._layout = source, layout
+        _, segment = source.tables[layout.tables[0][0]]
+        seeds = segment.read_array(SEEDS_NAME)
+        self._members = members = (
+            self._list_index_members() if layout.index_column else self._list_patients(len(seeds))
+        )
+        # The argument of arrangement.py needs an independent order in each partition.
+        layout_number = list_tile_layouts(source.manifest.schema).index(layout)
+        key = b"riverbend/tiles/%d/%d/%b" % (source.segment_index, layout_number, source.row_digest)
+        ranks = np.frombuffer(hashlib.shake_128(key).digest(8 * len(members.patients)), "<i8")
         row_counts = {name: np.diff(offsets) for name, offsets in members.offsets.items()}
-        lanes, partition_bounds = arrange_members(
-            list(row_counts.values()), members.partitions, layout.count_partitions(), secret_ranks
+        self._lanes, partition_bounds = arrange_members(
+            list(row_counts.values()),
+            members.partitions,
+            layout.count_partitions(),
+            ranks & 2**63 - 1,
         )
-        # The arrays that locate the patients' rows.
-        self.structure: Arrays = {
-            SEEDS_NAME: _take_or_zero(seeds.take(members.patients), lanes),
-            PARTITIONS_NAME: partition_bounds,
+        self._lane_counts = {
+            name: _take_or_zero(counts, self._lanes).reshape(-1, LANE_COUNT)
+            for name, counts in row_counts.items()
         }
-        # By table, per slot: its row, or an index past the last row.
+        # The arrays that belong to no one table, and every table's offsets.
+        self.structure: Arrays = {
+            SEEDS_NAME: _take_or_zero(seeds.take(members.patients), self._lanes),
+            PARTITIONS_NAME: partition_bounds,
+            CAPACITY_NAME: np.array([self._compute_capacity()], "<u4"),
+        }
+        for name, counts in self._lane_counts.items():
+            offsets = np.append(0, counts.max(axis=1).cumsum())
+            self.structure[get_offsets_name(name)] = offsets.astype("<u4")
+        # By table, per slot: its row, or _NO_ROW. Only the last table's is kept.
         self._slot_rows: Arrays = {}
-        for name, counts in row_counts.items():
-            lane_counts = _take_or_zero(counts, lanes).reshape(-1, LANE_COUNT)
-            first_entries = members.offsets[name].take(lanes).reshape(-1, LANE_COUNT)
-            self._add_table(name, lane_counts, first_entries, members.rows)
 
-    def build_column(self, table_name: str, column_name: str) -> Arrays:
-        """Return the arrays of one column."""
+    def build_arrays(self, table_name: str, column_name: str) -> Arrays:
+        """Return the arrays of one column or, if column_name is "", the bitmap of present rows."""
+        if table_name not in self._slot_rows:
+            self._slot_rows = {table_name: self._locate_rows(table_name)}
+        rows = self._slot_rows[table_name]
+        if not column_name:
+            return {get_presence_name(table_name): _pack_lanes(rows != _NO_ROW)}
         column, codes = self._read_codes(table_name, column_name)
-        codes = _take_or_zero(codes, self._slot_rows[table_name])
+        codes, names = _take_or_zero(codes, rows), list_column_array_names(table_name, column)
         planes = [_pack_lanes(codes & 1 << bit) for bit in range(column.plane_count)]
-        return dict(
-            zip(list_column_array_names(table_name, column), planes or [codes], strict=True)
-        )
+        return dict(zip(names, planes or [codes], strict=True))
 
-    def _add_table(
-        self,
-        name: str,
-        lane_counts: NDArray[Any],
-        first_entries: NDArray[Any],
-        entry_rows: NDArray[Any] | None,
-    ) -> None:
-        step_counts = lane_counts.max(axis=1)
-        offsets = np.append(0, step_counts.cumsum())
-        tiles = np.repeat(np.arange(len(step_counts)), step_counts)
-        ordinals = (np.arange(len(tiles)) - offsets.take(tiles)).astype(np.int32)[:, None]
-        is_present = (ordinals < lane_counts.take(tiles, axis=0)).ravel()
-        rows = (first_entries.take(tiles, axis=0) + ordinals).ravel()
-        if entry_rows is not None:
-            rows = entry_rows.take(rows, mode="clip")
-        self._slot_rows[name] = np.where(is_present, rows, np.iinfo(np.int32).max).astype(np.intp)
-        self.structure[get_offsets_name(name)] = offsets.astype("<u4")
-        self.structure[get_presence_name(name)] = _pack_lanes(is_present)
+    def _locate_rows(self, table_name: str) -> NDArray[Any]:
+        offsets = self.structure[get_offsets_name(table_name)].astype(np.int32)
+        tiles = np.repeat(np.arange(len(offsets) - 1), np.diff(offsets))
+        ordinals = (np.arange(len(tiles), dtype=np.int32) - offsets.take(tiles))[:, None]
+        first_entries = self._members.offsets[table_name].take(self._lanes)
+        rows = first_entries.reshape(-1, LANE_COUNT).take(tiles, axis=0)
+        rows += ordinals
+        if self._members.rows is not None:
+            rows = self._members.rows.take(rows, mode="clip")
+        rows = rows.astype(np.intp, copy=False)
+        is_empty = ordinals >= self._lane_counts[table_name].take(tiles, axis=0)
+        np.copyto(rows, _NO_ROW, where=is_empty)
+        return rows.ravel()
+
+    def _compute_capacity(self) -> int:
+        """A partition's heavy patients are heavy in the base layout, so its capacity holds."""
+        source = self._source
+        row_counts = np.array([np.diff(self._read_offsets(name)) for name in source.tables])
+        heavy_row_count = int(row_counts[:, row_counts.max(axis=0) > LIGHT_ROW_LIMIT].sum())
+        limits = (source.manifest.schema.get_table(name) for name, _ in self._layout.tables)
+        row_limit = max(table.get_patient_row_limit() for table in limits)
+        seed = source.manifest.threshold_seed.encode() or source.row_digest
+        secret = b"%d\0%b" % (source.segment_index, seed)
+        return compute_heavy_capacity(heavy_row_count, row_limit, secret)
 
     def _read_offsets(self, table_name: str) -> NDArray[Any]:
-        segment = self._snapshot.get_table(table_name).segments[self._segment_index]
+        _, segment = self._source.tables[table_name]
         return segment.read_array("offsets").astype(np.int32)
 
     def _read_codes(self, table_name: str, column_name: str) -> tuple[StoredColumn, NDArray[Any]]:
-        table = self._snapshot.get_table(table_name)
-        column, segment = table.columns[column_name], table.segments[self._segment_index]
-        if not column.plane_count:
+        columns, segment = self._source.tables[table_name]
+        if not (column := columns[column_name]).plane_count:
             dtype = f"<u{get_bit_width(column.value_count) // 8}"
             return column, segment.read_array(column_name).astype(dtype, copy=False)
         codes = np.zeros(segment.description.row_count, np.uint8)
@@ -106,8 +146,7 @@ class TileBuilder:
             codes |= segment.read_array(f"{column_name}#{bit}") * np.uint8(1 << bit)
         return column, codes
 
-    def _list_patients(self) -> _Members:
-        count = self._snapshot.segments[self._segment_index].description.patient_count
+    def _list_patients(self, count: int) -> _Members:
         offsets = {name: self._read_offsets(name) for name, _ in self._layout.tables}
         return _Members(np.arange(count), np.zeros(count, np.uint8), offsets)
 
@@ -148,15 +187,13 @@ def _pack_lanes(bits: NDArray[Any]) -> NDArray[Any]:
     return np.packbits(bits, bitorder="little").view("<u4")
 
 
-def build_tile_set(
-    snapshot: Snapshot, segment_index: int, layout: TileLayout, order_key: bytes = b""
-) -> TileSet:
-    """Return all arrays of layout in private memory. Without order_key, the order is random."""
-    builder = TileBuilder(snapshot, segment_index, layout, order_key or secrets.token_bytes())
+def build_tile_set(source: TileSource, layout: TileLayout) -> TileSet:
+    """Return all arrays of layout in private memory."""
+    builder = TileBuilder(source, layout)
     arrays = dict(builder.structure)
     for table_name, column_names in layout.tables:
-        for column_name in column_names:
-            arrays |= builder.build_column(table_name, column_name)
+        for column_name in ("", *column_names):
+            arrays |= builder.build_arrays(table_name, column_name)
     return TileSet({name: _copy_aligned(array) for name, array in arrays.items()})
 
 

@@ -61,7 +61,7 @@ class TileLayout(NamedTuple):
 
 @functools.lru_cache(16)
 def list_tile_layouts(schema: Schema) -> tuple[TileLayout, ...]:
-    """Return the base layout, and then those of each index, with the finer partitions first.
+    """Return the base layout, and then those of each index, the finest first.
 
     A layout's number is its index here.
     """
@@ -77,18 +77,19 @@ def list_tile_layouts(schema: Schema) -> tuple[TileLayout, ...]:
 
 
 def _plan_index(table: Schema, index: Index) -> list[TileLayout]:
-    """Return a layout with a partition per key, and one with coarser partitions if there are any.
+    """Return a layout with a partition per key, and one with a partition for all listed keys.
 
-    The coarser ones serve filters that admit several keys: all listed keys, or a first character.
+    An index of all prefixes is keyed by the first character. One partition then serves any filter
+    that a finer one would, and also one that admits a range of prefixes.
     """
     tables = ((table.table, _list_columns(table, index)),)
-    keys = index.values or (() if index.prefix_length else table.get_column(index.column).values)
+    if index.prefix_length and not index.values:
+        return [TileLayout(tables, index.column, 1)]
+    keys = index.values or table.get_column(index.column).values
     partition_keys = tuple((key,) for key in keys) if len(keys) <= HASHED_PARTITION_COUNT else ()
     layouts = [TileLayout(tables, index.column, index.prefix_length, partition_keys)]
     if len(index.values) > 1:
         layouts.append(TileLayout(tables, index.column, index.prefix_length, (index.values,)))
-    elif index.prefix_length > 1 and not index.values:
-        layouts.append(TileLayout(tables, index.column, 1))
     return layouts
 
 

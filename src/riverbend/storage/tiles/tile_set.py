@@ -7,6 +7,7 @@ is one lane of one step, and has the index step * LANE_COUNT + lane. Codes are a
 
     seeds           16 bits, per lane of each tile: the patient's seed, or 0
     partitions      32 bits, two per partition and one more: its first light and first heavy tile
+    capacity        32 bits, once: the public bound on the steps of a partition's heavy tiles
     TABLE/offsets   32 bits, per tile and one more: the tile's first step
     TABLE/#present  bitmap, per slot: set if the slot has a row. Those are a lane's first steps.
     TABLE/NAME      get_bit_width(value_count) bits, per slot: the code, if plane_count is 0
@@ -23,13 +24,19 @@ tile has at most that many steps in each table, and a heavy one at most its pati
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
+import msgspec
+import numpy as np
 from numpy.typing import NDArray
 
-from riverbend.storage.format import StoredColumn
+from riverbend.storage.format import ARRAY_ALIGNMENT, FILE_PADDING, StoredColumn
 
 LANE_COUNT = 32
 LIGHT_ROW_LIMIT = 512
-SEEDS_NAME, PARTITIONS_NAME = "seeds", "partitions"
+SEEDS_NAME, PARTITIONS_NAME, CAPACITY_NAME = "seeds", "partitions", "capacity"
+# A chunk starts with the name, type and length of each array, in JSON that spaces fill up.
+_HEADER_BYTES = 4096
+
+Arrays = dict[str, NDArray[Any]]
 
 
 def get_offsets_name(table: str) -> str:
@@ -60,9 +67,35 @@ class TileRanges(NamedTuple):
 class TileSet:
     """In a worker, arrays has only those of the chunks that its node has sent."""
 
-    arrays: dict[str, NDArray[Any]] = field(default_factory=dict)
+    arrays: Arrays = field(default_factory=dict)
 
     def locate_partition(self, partition: int = 0) -> TileRanges:
         """Return the tiles of partition. The base layout has only partition 0."""
         first_light, first_heavy, end = self.arrays[PARTITIONS_NAME][2 * partition :][:3].tolist()
         return TileRanges(range(first_light, first_heavy), range(first_heavy, end))
+
+    def get_heavy_capacity(self) -> int:
+        """Return the most steps of a partition's heavy tiles, if each counts its highest table.
+
+        This is public, and so is the number of tiles that it allows: one per LIGHT_ROW_LIMIT steps.
+        """
+        return int(self.arrays[CAPACITY_NAME][0])
+
+
+def encode_arrays(arrays: Arrays) -> list[bytes | memoryview]:
+    """Return the pieces of a chunk with arrays, which are those of one group."""
+    header = [(name, array.dtype.str, len(array)) for name, array in arrays.items()]
+    pieces: list[bytes | memoryview] = [msgspec.json.encode(header).ljust(_HEADER_BYTES)]
+    for array in arrays.values():
+        pieces += array.view(np.uint8).data, bytes(-array.nbytes % ARRAY_ALIGNMENT)
+    return [*pieces, bytes(FILE_PADDING)]
+
+
+def decode_arrays(chunk: memoryview) -> Arrays:
+    """Return views of the arrays of a chunk."""
+    arrays, offset = {}, _HEADER_BYTES
+    header = msgspec.json.decode(chunk[:offset], type=list[tuple[str, str, int]])
+    for name, dtype, length in header:
+        array = arrays[name] = np.frombuffer(chunk, dtype, length, offset)
+        offset += array.nbytes + -array.nbytes % ARRAY_ALIGNMENT
+    return arrays

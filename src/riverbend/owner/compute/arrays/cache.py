@@ -22,11 +22,11 @@ from riverbend.owner.snapshots import SnapshotStore
 from riverbend.storage.array_groups import (
     ArrayGroup,
     count_nominal_bytes,
-    list_array_groups,
     list_part_segments,
 )
 from riverbend.storage.format import SnapshotError
 from riverbend.storage.sealed_chunks import SealedChunk, close_unused_chunks
+from riverbend.storage.tiles.groups import list_chunk_groups
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.cores import count_cores
 from riverbend.system.errors import InvalidRequestError, RiverbendError, UnavailableError
@@ -35,6 +35,9 @@ from riverbend.system.memory_limits import read_memory_bytes
 
 # A load from the page cache takes about half of its padded duration.
 _LOAD_SECONDS, LOAD_SECONDS_PER_BYTE = 0.02, 1.2e-9
+# Deriving tiles takes as long as loading this multiple of their nominal size, and this much more
+# for each layout's order. That also covers the start of the process.
+_DERIVATION_FACTOR, _LAYOUT_BYTES = 4, 1_000_000_000
 # Half of Linux's default vm.max_map_count.
 _MAX_CHUNK_COUNT = 32_000
 # A locked chunk takes two descriptors, and the node needs others for its connections and files.
@@ -92,7 +95,7 @@ class ArrayCache:
         snapshot_id = tasks.get_snapshot_id(cache_id)
         if cache_id not in self._selections or not self._snapshots.has_snapshot(snapshot_id):
             return {}
-        groups = list_array_groups(self._snapshots.get_manifest(snapshot_id).schema)
+        groups = list_chunk_groups(self._snapshots.get_manifest(snapshot_id).schema)
         numbers = self._selections[cache_id].array_groups
         return {number: group for number, group in enumerate(groups) if number in numbers}
 
@@ -248,7 +251,7 @@ class ArrayCache:
         """Account for chunks of one snapshot, and return their loads, which have not started."""
         loads = {key: asyncio.get_running_loop().create_future() for key in keys}
         if keys:
-            groups = list_array_groups(
+            groups = list_chunk_groups(
                 self._snapshots.get_manifest(tasks.get_snapshot_id(keys[0][0])).schema
             )
             if (number := max(key[2] for key in keys)) >= len(groups):
@@ -289,12 +292,21 @@ class ArrayCache:
             task.add_done_callback(self._load_tasks.remove)
 
     async def _load_segment(self, entries: dict[ChunkKey, tuple[Load, ArrayGroup]]) -> None:
+        # Stored groups have the lower numbers.
+        entries = dict(sorted(entries.items()))
         (cache_id, index, _), groups = next(iter(entries)), [g for _, g in entries.values()]
+        stored_groups = [group for group in groups if group.layout_number is None]
+        tile_groups = groups[len(stored_groups) :]
         snapshot_id = tasks.get_snapshot_id(cache_id)
 
         def read_chunks() -> tuple[list[SealedChunk], float]:
             close_unused_chunks()
-            return self._snapshots.load_chunks(snapshot_id, index, groups), time.thread_time()
+            source = snapshot_id, index
+            chunks = self._snapshots.load_chunks(*source, stored_groups) if stored_groups else []
+            tiles, seconds = (
+                self._snapshots.load_tiles(*source, tile_groups) if tile_groups else ([], 0)
+            )
+            return chunks + tiles, seconds + time.thread_time()
 
         start_time = time.monotonic()
         try:
@@ -307,7 +319,7 @@ class ArrayCache:
                     self._evict_chunk(key)
             return
         seconds = cpu_seconds if self._shares_cores else time.monotonic() - start_time
-        end_time = start_time + self._padding.pad_duration(count_nominal_bytes(groups), seconds)
+        end_time = start_time + self._padding.pad_duration(count_load_bytes(groups), seconds)
         await asyncio.sleep(end_time - time.monotonic())
         for (key, (load, _)), chunk in zip(entries.items(), chunks, strict=True):
             self.real_bytes += chunk.size * self.is_cached(key, load)
@@ -322,3 +334,10 @@ class ArrayCache:
 
 def _list_keys(cache_id: str, indexes: Iterable[int], groups: tuple[int, ...]) -> list[ChunkKey]:
     return [(cache_id, index, number) for index in indexes for number in groups]
+
+
+def count_load_bytes(groups: Collection[ArrayGroup]) -> int:
+    """Return the nominal size of stored arrays whose load takes as long as that of groups."""
+    tile_groups = [group for group in groups if group.layout_number is not None]
+    byte_count = count_nominal_bytes(groups) + _DERIVATION_FACTOR * count_nominal_bytes(tile_groups)
+    return byte_count + _LAYOUT_BYTES * len({group.layout_number for group in tile_groups})

@@ -5,20 +5,16 @@ import os
 import socket
 import time
 import weakref
+from collections.abc import Callable
 from typing import NamedTuple
 
 from riverbend.engine.operators.storage import get_storage
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.arrays.load_padding import create_mapping_padding
-from riverbend.storage.array_groups import (
-    ArrayGroup,
-    count_nominal_bytes,
-    list_array_groups,
-    locate_group,
-)
-from riverbend.storage.mapped_segment import MappedSegment
+from riverbend.storage.array_groups import ArrayGroup, count_nominal_bytes
 from riverbend.storage.sealed_chunks import map_chunk
 from riverbend.storage.snapshot import Snapshot, read_manifest
+from riverbend.storage.tiles.groups import list_chunk_groups
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.processes import receive_descriptors
 
@@ -26,8 +22,7 @@ from riverbend.system.processes import receive_descriptors
 class _MappedChunk(NamedTuple):
     snapshot: Snapshot
     group: ArrayGroup
-    segment: MappedSegment
-    array_names: list[str]
+    detach_arrays: Callable[[], None]
 
 
 class WorkerChunks:
@@ -76,29 +71,25 @@ class WorkerChunks:
         try:
             for key, descriptor in list(self._changes.items()):
                 if chunk := self._mapped_chunks.pop(key, None):
-                    for name in chunk.array_names:
-                        del chunk.segment.buffers[name]
+                    chunk.detach_arrays()
                     groups[chunk.snapshot, key[1]].append(chunk.group)
                 if descriptor is not None:
                     chunk = self._mapped_chunks[key] = self._map_chunk(key, descriptor)
                     groups[chunk.snapshot, key[1]].append(chunk.group)
                 self._discard_changes([key])
         finally:
-            for snapshot, index in groups:
-                get_storage(snapshot).reopen_segment(snapshot, index)
+            for (snapshot, index), items in groups.items():
+                if any(group.layout_number is None for group in items):
+                    get_storage(snapshot).reopen_segment(snapshot, index)
         self.mapped_bytes = count_nominal_bytes(item.group for item in self._mapped_chunks.values())
         return sum(map(count_nominal_bytes, groups.values()))
 
     def _map_chunk(self, key: tasks.ChunkKey, descriptor: int) -> _MappedChunk:
         cache_id, index, number = key
-        table = snapshot = self.open_snapshot(cache_id)
-        group, mapping = list_array_groups(snapshot.schema)[number], map_chunk(descriptor)
-        offsets = locate_group(snapshot.manifest, index, group).array_offsets
-        if group.table_index is not None:
-            table = snapshot.get_table(snapshot.schema.list_tables()[group.table_index].table)
-        segment = table.segments[index]
-        segment.buffers.update((name, (mapping, offset)) for name, offset in offsets.items())
-        return _MappedChunk(snapshot, group, segment, list(offsets))
+        snapshot = self.open_snapshot(cache_id)
+        group = list_chunk_groups(snapshot.schema)[number]
+        detach_arrays = snapshot.attach_chunk(index, group, map_chunk(descriptor))
+        return _MappedChunk(snapshot, group, detach_arrays)
 
     def _discard_changes(self, keys: list[tasks.ChunkKey]) -> None:
         for key in keys:

@@ -1,0 +1,112 @@
+"""A node derives tiles from verified arrays, and a worker reads them from sealed chunks."""
+
+import asyncio
+import os
+import socket
+
+import numpy as np
+import pytest
+
+from riverbend.owner.compute import tasks
+from riverbend.owner.compute.arrays import cache
+from riverbend.owner.compute.arrays.worker_chunks import WorkerChunks
+from riverbend.storage.format import SnapshotError
+from riverbend.storage.sealed_chunks import SealedChunk, map_chunk
+from riverbend.storage.tiles import chunks
+from riverbend.storage.tiles.groups import list_chunk_groups, select_tile_groups
+from riverbend.storage.tiles.layouts import list_tile_layouts
+from riverbend.system.errors import UnavailableError
+from riverbend.system.processes import send_descriptors
+from tests.data.samples import SCHEMA
+from tests.owner.test_sealed_arrays import AGE, Replica
+from tests.owner.test_sealed_arrays import skip_padding as skip_padding
+
+pytestmark = pytest.mark.usefixtures("skip_padding")
+AGE_TILES = select_tile_groups(SCHEMA, {"visits": ["age"]}, list_tile_layouts(SCHEMA)[:1])
+
+
+@pytest.fixture
+def channel():
+    sender, receiver = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    with sender, receiver:
+        yield sender, receiver
+
+
+def send_chunks(replica, worker, sender, groups):
+    """Load groups of the first segment in a new cache, and have worker map them."""
+    part_count = len(replica.snapshot.segments)
+    loaded = asyncio.run(replica.load_part(replica.create_cache(2**40), groups, 0, part_count))
+    send_descriptors(sender, [chunk.descriptor for chunk in loaded])
+    keys = [(replica.snapshot.id, 0, number) for number in groups]
+    worker.update_chunks(tasks.Assignment(None, b"", added_chunks=keys))
+    return keys
+
+
+@pytest.mark.parametrize("schema_name", ["visits", "omop"])
+def test_chunks_of_separate_loads_make_up_the_tiles(tmp_path, channel, schema_name):
+    replica = Replica(tmp_path, schema_name)
+    worker, schema = WorkerChunks(replica.config, channel[1]), replica.snapshot.schema
+    groups = enumerate(list_chunk_groups(schema))
+    numbers = [number for number, group in groups if group.layout_number is not None]
+    keys = [
+        key for i in range(3) for key in send_chunks(replica, worker, channel[0], numbers[i::3])
+    ]
+    snapshot = worker.open_snapshot(replica.snapshot.id)
+    for layout in list_tile_layouts(schema):
+        arrays = snapshot.get_tile_set(0, layout).arrays
+        np.testing.assert_equal(arrays, replica.snapshot.get_tile_set(0, layout).arrays)
+        assert all(array.ctypes.data % 64 == 0 for array in arrays.values() if len(array))
+    worker.update_chunks(tasks.Assignment(None, b"", removed_chunks=keys))
+    assert not any(snapshot.get_tile_set(0, item).arrays for item in list_tile_layouts(schema))
+
+
+def test_a_plan_gets_only_its_columns_beside_any_stored_groups(tmp_path, channel):
+    replica = Replica(tmp_path)
+    worker = WorkerChunks(replica.config, channel[1])
+    send_chunks(replica, worker, channel[0], AGE_TILES | AGE)
+    snapshot = worker.open_snapshot(replica.snapshot.id)
+    names = "seeds partitions capacity visits/offsets visits/#present visits/age"
+    assert list(snapshot.get_tile_set(0, list_tile_layouts(SCHEMA)[0]).arrays) == names.split()
+    assert len(snapshot.segments[0].read_array("age")) == snapshot.segments[0].description.row_count
+
+
+def test_damaged_rows_give_no_tiles(tmp_path):
+    replica, damaged_ids = Replica(tmp_path), []
+    replica.flip_bit(0, replica.snapshot.segments[0].description.arrays["age"].byte_offset)
+    arrays = replica.create_cache(2**40)
+    arrays.on_damage = damaged_ids.append
+    with pytest.raises(UnavailableError, match="cannot load"):
+        asyncio.run(replica.load_part(arrays, AGE_TILES, 0, 4))
+    assert (damaged_ids, arrays.nominal_bytes) == ([replica.snapshot.id], 0)
+
+
+def test_tiles_are_verified_after_they_are_sealed(tmp_path, monkeypatch):
+    def seal_changed_tiles(chunk, ranges, seal=SealedChunk.seal):
+        if bytes(map_chunk(chunk.descriptor)[:2]) == b"[[":
+            os.pwrite(chunk.descriptor, b"\xff\xff", 4096)
+        seal(chunk, ranges)
+
+    replica = Replica(tmp_path)
+    source = replica.snapshot.id, 0, list(AGE_TILES.values())
+    (chunk, *_), _ = replica.store.load_tiles(*source)
+    with pytest.raises(PermissionError):
+        os.pwrite(chunk.descriptor, b"x", 0)
+    monkeypatch.setattr(SealedChunk, "seal", seal_changed_tiles)
+    with pytest.raises(SnapshotError, match="checksum"):
+        replica.store.load_tiles(*source)
+
+
+def test_a_lost_process_fails_the_load_without_withdrawing_the_snapshot(tmp_path, monkeypatch):
+    replica, damaged_ids = Replica(tmp_path), []
+    arrays = replica.create_cache(2**40)
+    arrays.on_damage = damaged_ids.append
+    monkeypatch.setattr(chunks, "_TIMEOUT_SECONDS", 0)
+    with pytest.raises(UnavailableError, match="cannot load"):
+        asyncio.run(replica.load_part(arrays, AGE_TILES, 0, 4))
+    assert (damaged_ids, arrays.nominal_bytes) == ([], 0)
+
+
+def test_padding_of_a_load_follows_from_its_groups(tmp_path, skip_padding):
+    replica = Replica(tmp_path)
+    asyncio.run(replica.load_part(replica.create_cache(2**40), AGE_TILES, 0, 4))
+    assert skip_padding == [cache.count_load_bytes(AGE_TILES.values())]
