@@ -144,14 +144,14 @@ def test_started_fit_is_previewed_and_continued(cluster, owner, owner_page, rika
 def test_fit_that_no_page_has_shown_is_paid_once(cluster, owner, rika_page, check_page):
     request = approve_study(cluster, submit_study(cluster, max_rows_per_patient=1, **LOGISTIC))
 
-    def send_form():
-        """Fit the model as a tab does that is closed before the redirect."""
+    def send_form(**fields):
+        """Fit the model as a tab does that is closed before the redirect to the fit."""
         rika_page.goto(f"requests/{request.id}")
-        form = rika_page.locator("form", has=rika_page.get_by_role("button", name="Fit the model"))
-        form.evaluate(
-            "form => fetch(form.action, {method: 'POST', redirect: 'manual', "
-            "body: new URLSearchParams(new FormData(form))}).then(() => null)"
-        )
+        form = {"nonce": rika_page.locator("[name=nonce]").input_value(), **fields}
+        headers = {"Origin": rika_page.evaluate("location.origin")}
+        reply = rika_page.request.post(rika_page.url, form=form, headers=headers, max_redirects=0)
+        if "/calls/" in (location := reply.headers["location"]):
+            wait_until(lambda: rika_page.request.get(location, max_redirects=0).status == 303)
         return get_charge(owner, request)
 
     charge = send_form()
@@ -159,7 +159,8 @@ def test_fit_that_no_page_has_shown_is_paid_once(cluster, owner, rika_page, chec
     click_button(rika_page, "Fit the model")
     check_page(rika_page, "fit-delivered", "Its rounds took")
     assert get_charge(owner, request) == charge
-    assert send_form() > charge
+    assert send_form() == charge
+    assert send_form(repeat="on") > charge
 
 
 def test_advice_to_leave_out_a_hospital_can_be_followed(cluster, owner, rika_page, check_page):
