@@ -101,7 +101,7 @@ def evaluate_expression(
     )
     if not read_columns:
         return evaluate_constants([expression], parameters) * row_count
-    inputs = ", ".join(_render_values(column, columns[column.name]) for column in read_columns)
+    inputs = ", ".join(render_values(column, columns[column.name]) for column in read_columns)
     result = render_representation(render_total_expression(expression, parameters), expression.type)
     return [row[0] for row in execute_query(f"SELECT {result} FROM (SELECT {inputs})")]
 
@@ -115,7 +115,8 @@ def evaluate_constants(expressions: Sequence[Expression], parameters: Parameters
     return list(execute_query(f"SELECT {', '.join(results)}")[0])
 
 
-def _render_values(column: Column, values: Sequence[Value]) -> str:
+def render_values(column: Column, values: Sequence[Value]) -> str:
+    """Return the SELECT item that defines `column`, with one row for each of `values`."""
     # One JSON literal is far cheaper to parse than a list of literals, and needs no Arrow import.
     kind = column.type.kind
     if kind != "text":

@@ -1,0 +1,177 @@
+"""CPU time of compiled scans against the interpreter's, and the share of statistics that compile.
+
+    python -m benchmarks.compiled_scans DIRECTORY... [--rows 30000000] [--instruction-set avx2]
+
+The executors alternate on the same runs, each with cold CPU caches, and every value is compared.
+A burst draws --burst runs from one directory. The interpreter takes them in batches of one
+statistic, and compiled scans in passes of --pass-size runs of any statistics.
+"""
+
+import argparse
+import contextlib
+import fnmatch
+import functools
+import random
+import statistics
+import sys
+import tempfile
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from benchmarks.engine import Timer, draw_parameters
+from benchmarks.machine import describe_hardware
+from riverbend.engine import _kernels as kernels
+from riverbend.engine.compiled.executor import (
+    BoundRun,
+    CompiledStatistic,
+    compile_plan,
+    list_morsels,
+    scan_morsels,
+)
+from riverbend.engine.compiled.ir.function import UnsupportedPlanError
+from riverbend.engine.compiled.toolchain import list_instruction_sets
+from riverbend.engine.executor import PreparedStatistic, prepare_statistic
+from riverbend.engine.synthetic import create_synthetic_snapshot
+from riverbend.model.request_file import load_request_draft
+from riverbend.model.schema import load_schema
+from riverbend.model.statistic import Statistic
+from riverbend.query.compiler import compile_statistic
+from riverbend.query.render.expression_sql import Parameters
+from riverbend.storage.snapshot import Snapshot, open_snapshot
+
+_INTERPRETED_BATCH_SIZE = 4
+
+
+class Case(NamedTuple):
+    """One statistic in both executors."""
+
+    name: str
+    statistic: Statistic
+    interpreted: PreparedStatistic
+    compiled: CompiledStatistic
+    compile_seconds: float
+
+
+def load_cases(directory: Path, snapshot: Snapshot, options: argparse.Namespace) -> Iterator[Case]:
+    """Yield the statistics in directory that compile, and print the others."""
+    for path in sorted(directory.rglob("*.toml")):
+        draft = load_request_draft(path)
+        is_selected = any(fnmatch.fnmatch(path.stem, item) for item in options.only.split(","))
+        if not is_selected or not draft.datasets[0].endswith(f"/{snapshot.schema.name}"):
+            continue
+        plan, started_at = compile_statistic(draft.statistic, snapshot.schema), time.monotonic()
+        arguments = draft.statistic.parameters, snapshot, options.cache, options.instruction_set
+        try:
+            compiled = compile_plan(plan, *arguments)
+        except UnsupportedPlanError as error:
+            print(f"{path.stem:36} does not compile: {error}")
+            continue
+        seconds = time.monotonic() - started_at
+        yield Case(path.stem, draft.statistic, prepare_statistic(plan, snapshot), compiled, seconds)
+
+
+def measure_case(case: Case, timer: Timer, options: argparse.Namespace) -> list[float]:
+    """Return the mean CPU seconds of a lone run in the interpreter and in compiled code."""
+    generator, durations = random.Random(f"{options.seed} {case.name}"), []
+    for _ in range(options.runs):
+        parameters = draw_parameters(case.statistic, generator)
+        executors = case.interpreted.execute, case.compiled.execute
+        # This also derives the tiles that the run reads.
+        if not np.array_equal(*(execute(parameters) for execute in executors)):
+            raise SystemExit(f"{case.name} has different values with {parameters}")
+        durations.append(
+            [timer.measure_seconds(functools.partial(x, parameters)) for x in executors]
+        )
+    return list(np.mean(durations, 0))
+
+
+def _interpret_runs(runs: Sequence[tuple[Case, Parameters]]) -> None:
+    for case in {case.name: case for case, _ in runs}.values():
+        batch = [parameters for other, parameters in runs if other is case]
+        for first in range(0, len(batch), _INTERPRETED_BATCH_SIZE):
+            case.interpreted.execute_batch(batch[first:][:_INTERPRETED_BATCH_SIZE])
+
+
+def _scan_runs(runs: Sequence[tuple[Case, Parameters]], pass_size: int) -> list[Any]:
+    bound_runs = [BoundRun(case.compiled, parameters) for case, parameters in runs]
+    morsels = list_morsels(range(len(runs[0][0].compiled.snapshot.segments)))
+    for first in range(0, len(runs), pass_size):
+        scan_morsels(bound_runs[first:][:pass_size], morsels)
+    return [run.read_values() for run in bound_runs]
+
+
+def measure_burst(cases: Sequence[Case], timer: Timer, options: argparse.Namespace) -> None:
+    """Print the CPU time per run of some bursts."""
+    for seed in range(options.seed, options.seed + 3):
+        generator = random.Random(seed)
+        drawn = generator.choices(cases, k=options.burst)
+        runs = [(case, draw_parameters(case.statistic, generator)) for case in drawn]
+        expected = [case.interpreted.execute(parameters) for case, parameters in runs]
+        if not all(map(np.array_equal, _scan_runs(runs, options.pass_size), expected)):
+            raise SystemExit("a shared pass has different values")
+        scans = (functools.partial(_scan_runs, runs, size) for size in (1, options.pass_size))
+        functions = functools.partial(_interpret_runs, runs), *scans
+        old, lone, shared = (timer.measure_seconds(x) * 1000 / len(runs) for x in functions)
+        print(
+            f"burst {seed}, ms per run: interpreter {old:.2f}, compiled {lone:.2f}, "
+            f"shared passes {shared:.2f} ({old / shared:.2f} times faster)"
+        )
+
+
+def run_benchmark(snapshot: Snapshot, options: argparse.Namespace) -> None:
+    """Print a table for each directory."""
+    kernels.select_instruction_set(options.instruction_set)
+    snapshot.prefault()
+    timer = Timer()
+    print(describe_hardware(snapshot.directory))
+    print(f"{snapshot.row_count:,} rows, {options.instruction_set}")
+    for directory in options.directories:
+        print(f"{directory!s:36} interpreted ms, compiled ms, compilation s, old p and p in us")
+        cases, rows = list(load_cases(directory, snapshot, options)), []
+        for case in cases:
+            old, new = measure_case(case, timer, options)
+            limits = case.compiled.plan.patient_seconds, case.compiled.patient_seconds
+            rows.append([old * 1e3, new * 1e3, case.compile_seconds, *(x * 1e6 for x in limits)])
+            print(f"{case.name:36}", *(f"{item:9.2f}" for item in rows[-1]), flush=True)
+        for summarize in (statistics.mean, statistics.median, max):
+            columns = (summarize(column) for column in zip(*rows, strict=True))
+            print(f"{summarize.__name__ + f' of {len(rows)}':36}", *(f"{x:9.2f}" for x in columns))
+        if options.burst:
+            measure_burst(cases, timer, options)
+
+
+def main() -> int:
+    """Run the benchmark from the command line."""
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("directories", type=Path, nargs="+", help="each with request files")
+    parser.add_argument("--only", default="*", help="shell-style patterns, separated by commas")
+    parser.add_argument("--schema", default="visits", help="a shipped schema or a schema file")
+    parser.add_argument("--rows", type=int, default=30_000_000)
+    parser.add_argument("--seed", type=int, default=1, help="of the data and the parameters")
+    parser.add_argument("--snapshot", type=Path, help="an existing snapshot, instead of new data")
+    parser.add_argument("--cache", type=Path, help="a directory that keeps object code")
+    parser.add_argument("--runs", type=int, default=3, help="timed runs of each statistic")
+    parser.add_argument("--burst", type=int, default=150, help="the runs of a burst, or 0")
+    parser.add_argument("--pass-size", type=int, default=32)
+    names = list_instruction_sets()
+    parser.add_argument("--instruction-set", choices=names, default=names[0])
+    options = parser.parse_args()
+    with contextlib.ExitStack() as stack:
+        if not (path := options.snapshot):
+            directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+            schema = load_schema(options.schema)
+            path = directory / create_synthetic_snapshot(
+                schema, options.rows, options.seed, directory
+            )
+        run_benchmark(open_snapshot(path), options)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

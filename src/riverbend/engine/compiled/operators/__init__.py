@@ -1,0 +1,1 @@
+"""Lowers relations and aggregations to loops over the steps of one tile."""

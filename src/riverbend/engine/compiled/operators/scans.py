@@ -1,0 +1,181 @@
+"""Reads the stored columns of one tile. storage/tiles/tile_set.py describes the arrays."""
+
+from dataclasses import replace
+from functools import partial
+from typing import NamedTuple
+
+from riverbend.engine.compiled.ir.control import ZERO, Scalar, compute_address, load_scalar
+from riverbend.engine.compiled.ir.function import (
+    Element,
+    add_cycles,
+    append_line,
+    cast_vector,
+    format_call,
+    get_function,
+    memoize,
+)
+from riverbend.engine.compiled.ir.inputs import (
+    derive_stored_texts,
+    pass_array,
+    pass_array_length,
+)
+from riverbend.engine.compiled.ir.masks import TRUE, Mask, unpack_bits
+from riverbend.engine.compiled.ir.memory import load_vector
+from riverbend.engine.compiled.ir.values import (
+    Value,
+    apply_bits,
+    broadcast_scalar,
+    select_value,
+    to_boolean,
+    to_value,
+)
+from riverbend.engine.compiled.operators.rows import ORDINAL, Rows, create_single_rows
+from riverbend.engine.compiled.scalars.expressions import ColumnReader, Row
+from riverbend.engine.compiled.scalars.lookups import derive_constant
+from riverbend.engine.compiled.scalars.texts import Dictionary
+from riverbend.model.expressions import Expression
+from riverbend.model.relations import Scan
+from riverbend.model.tie_order import list_sort_columns
+from riverbend.query.functions import NOMINAL_DICTIONARY_SIZE
+from riverbend.query.limits import MAX_DICTIONARY_SIZE
+from riverbend.storage.format import StoredColumn, get_bit_width
+from riverbend.storage.snapshot import Snapshot
+from riverbend.storage.tiles.tile_set import (
+    LANE_COUNT,
+    SEEDS_NAME,
+    get_offsets_name,
+    get_presence_name,
+    list_column_array_names,
+)
+
+_PREFETCH_BYTES, _CACHE_LINE_BYTES = 2048, 64
+# One core's share of the memory bandwidth.
+_BYTES_PER_CYCLE = 4
+_ELEMENTS: dict[int, Element] = {8: "i8", 16: "i16", 32: "i32", 64: "i64"}
+
+
+class StepCount(NamedTuple):
+    """Stands for the number of steps that all of a table's arrays have in a segment."""
+
+    table: str
+
+
+class NullCode(NamedTuple):
+    """Stands for the value_count of a column, which depends on the rows."""
+
+    table: str
+    column: str
+
+
+class TileReader:
+    """Reads one tile, of which a function with one lane reads only the patient in `lane`.
+
+    No table has more than max_step_count steps in a tile that is read.
+    """
+
+    def __init__(self, snapshot: Snapshot, tile: Scalar, max_step_count: int) -> None:
+        self._snapshot, self._tile, self._max_step_count = snapshot, tile, max_step_count
+        self._tables = [snapshot.get_table(item.table) for item in snapshot.schema.list_tables()]
+        self.lane = ZERO
+
+    def count_steps(self, table_index: int) -> Scalar:
+        """Return the number of steps of a table."""
+        return self._locate_steps(table_index)[1]
+
+    def _locate_steps(self, table_index: int) -> tuple[Scalar, Scalar]:
+        name = self._tables[table_index].schema.table
+
+        def load_offsets() -> tuple[Scalar, Scalar]:
+            array, total = pass_array(get_offsets_name(name)), pass_array_length(StepCount(name))
+            addresses = (compute_address(array, self._tile + index, 4) for index in (0, 1))
+            first, end = (load_scalar(address, "i32").limit(total) for address in addresses)
+            return first, replace((end - first).limit(total - first), is_fixed=True)
+
+        return memoize((self, name), load_offsets)
+
+    def read_seeds(self) -> Value:
+        """Return each patient's seed."""
+        return self._load_codes(SEEDS_NAME, self._tile, 16, 2**16 - 1)
+
+    def scan_rows(self, admitted: Mask, scan: Scan) -> Rows:
+        """Return the rows of the patients in admitted."""
+        table = self._tables[scan.table_index]
+        first, count = self._locate_steps(scan.table_index)
+        max_count = min(self._max_step_count, table.schema.get_patient_row_limit())
+
+        def read_row(index: Scalar) -> Row:
+            # The arrays are padded, so the step after the last one is readable.
+            step = first + index.limit(count)
+            mask = self._load_plane(get_presence_name(table.schema.table), step) & admitted
+            readers: dict[Expression, ColumnReader] = {
+                column: partial(self._load_column, table, table.columns[source], step)
+                for column, source in zip(scan.columns, scan.sources, strict=True)
+            }
+            readers[ORDINAL] = partial(broadcast_scalar, index, 0, max_count - 1)
+            return Row(mask, readers)
+
+        if max_count == 1:
+            row = read_row(ZERO)
+            return create_single_rows(row.select_lanes(broadcast_scalar(count, 0, 1) > 0))
+        step_count = replace(count.limit(max_count), is_fixed=True)
+        return Rows(step_count, max_count, read_row, is_dense=True)
+
+    def _load_plane(self, name: str, step: Scalar) -> Mask:
+        address = compute_address(pass_array(name), step, LANE_COUNT // 8)
+        add_cycles(LANE_COUNT / 8 / _BYTES_PER_CYCLE)
+        return unpack_bits(load_scalar(address, f"i{LANE_COUNT}") >> self.lane)
+
+    def _load_codes(self, name: str, step: Scalar, bit_width: int, max_code: int) -> Value:
+        stride, stored = LANE_COUNT * bit_width // 8, _ELEMENTS[bit_width]
+        address = compute_address(pass_array(name), step, stride)
+        add_cycles(stride / _BYTES_PER_CYCLE)
+        if get_function().lane_count == 1:
+            address = compute_address(address, self.lane, bit_width // 8)
+        elif name != SEEDS_NAME:
+            for offset in range(_PREFETCH_BYTES, _PREFETCH_BYTES + stride, _CACHE_LINE_BYTES):
+                options = (("i32", item) for item in "031")
+                target = "ptr", compute_address(address, offset, 1)
+                append_line(format_call("llvm.prefetch.p0", "void", target, *options), 0.5)
+        element = "i16" if bit_width == 8 else stored
+        operand = cast_vector("zext", load_vector(address, stored), stored, element)
+        return Value(operand, element, 0, max_code).with_range(0, max_code)
+
+    def _load_column(self, table: Snapshot, stored: StoredColumn, step: Scalar) -> Value:
+        schema, bit_width = table.schema, get_bit_width(stored.value_count)
+        column, value_count = schema.get_column(stored.name), stored.value_count
+        names = list_column_array_names(schema.table, stored)
+        dictionary, null_code = None, to_value(value_count)
+        if column.values:
+            dictionary = Dictionary.create(derive_constant(stored.dictionary), 0, 0)
+        elif column.type in ("text", "identifier"):
+            # Only the width of the codes may depend on the rows.
+            value_count = 2 ** (stored.plane_count or bit_width) - 1 + bool(stored.plane_count)
+            value_count = min(
+                value_count, MAX_DICTIONARY_SIZE if column.type == "text" else 2**31 - 1
+            )
+            code = pass_array_length(NullCode(schema.table, stored.name))
+            null_code = broadcast_scalar(code, 0, value_count)
+            if column.type == "text":
+                texts = derive_stored_texts(schema.table, stored.name)
+                dictionary = Dictionary(texts, value_count, NOMINAL_DICTIONARY_SIZE)
+        planes = tuple(self._load_plane(name, step) for name in names if stored.plane_count)
+        if planes:
+            codes = to_value(0)
+            for bit, plane in enumerate(planes):
+                codes = select_value(plane, apply_bits("or", codes, 1 << bit, 7), codes)
+        else:
+            codes = self._load_codes(names[0], step, bit_width, value_count)
+        valid = ~codes.equals(null_code) if stored.has_nulls else TRUE
+        value = replace(codes.with_range(0, value_count - 1), valid=valid, planes=planes)
+        if column.type == "boolean":
+            value = to_boolean(~(value + stored.minimum).equals(0), valid)
+        elif stored.minimum:
+            value += stored.minimum
+        sort_columns = [schema.order_column] if schema.order_column else []
+        # The importers that recorded no version ordered ties in several ways.
+        if sort_columns and self._snapshot.manifest.importer_version:
+            sort_columns = list_sort_columns(schema)
+        rank = sort_columns.index(stored.name) + 1 if stored.name in sort_columns else 0
+        return replace(
+            value, dictionary=dictionary, is_uniform=False, is_sorted=rank == 1, order_rank=rank
+        )

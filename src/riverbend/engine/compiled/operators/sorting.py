@@ -1,0 +1,246 @@
+"""Sorts the rows of each lane with a network, whose comparisons depend only on the step count."""
+
+from collections.abc import Sequence
+from functools import partial
+
+from riverbend.engine.compiled.ir.control import (
+    Counter,
+    Scalar,
+    branch_if,
+    loop_over,
+    loop_until_exit,
+    open_preheader,
+    scale_frequency,
+)
+from riverbend.engine.compiled.ir.masks import TRUE, Mask, unite_masks
+from riverbend.engine.compiled.ir.memory import (
+    MaskRegister,
+    Register,
+    ValueArray,
+    create_integer_register,
+)
+from riverbend.engine.compiled.ir.packing import Codec, Packing, select_words, test_words_less
+from riverbend.engine.compiled.ir.values import (
+    Value,
+    broadcast_scalar,
+    compute_maximum,
+    compute_minimum,
+    reduce_maximum,
+    select_value,
+    to_value,
+)
+from riverbend.engine.compiled.operators.rows import RANK, Needed, Rows, list_variables
+from riverbend.engine.compiled.scalars.expressions import Row, evaluate
+from riverbend.model.expressions import Expression
+from riverbend.model.relations import SortKey
+
+# Up to this many steps, an insertion network is faster, since it keeps one operand in registers.
+_MAX_INSERTION_STEP_COUNT = 16
+
+
+class WordArrays:
+    """One packed record for each step. Its first key_word_count words order it."""
+
+    def __init__(self, word_count: int, key_word_count: int, max_step_count: int) -> None:
+        self._arrays = [ValueArray(max_step_count) for _ in range(word_count)]
+        self._key_word_count, self._max_step_count = key_word_count, max_step_count
+
+    def store_words(self, step: Scalar, words: Sequence[Value]) -> None:
+        """Store the record of step."""
+        for array, word in zip(self._arrays, words, strict=True):
+            array.store_value(step, word)
+
+    def load_word(self, step: Scalar, word_index: int) -> Value:
+        """Return one word of the record of step."""
+        return self._arrays[word_index].load_value(step)
+
+    def load_words(self, step: Scalar) -> list[Value]:
+        """Return the record of step."""
+        return [array.load_value(step) for array in self._arrays]
+
+    def gather_words(self, steps: Value) -> list[Value]:
+        """Return each lane's record at that lane's step."""
+        return [array.gather_value(steps) for array in self._arrays]
+
+    def order_words(
+        self, first: Sequence[Value], second: Sequence[Value]
+    ) -> tuple[list[Value], list[Value]]:
+        """Return the lesser and the greater of two records."""
+        if len(first) == 1:
+            return [compute_minimum(first[0], second[0])], [compute_maximum(first[0], second[0])]
+        count = self._key_word_count
+        is_swapped = test_words_less(second[:count], first[:count])
+        return select_words(is_swapped, second, first), select_words(is_swapped, first, second)
+
+    def sort_records(self, length: Scalar) -> None:
+        """Sort the first length records."""
+        is_long = self._max_step_count > _MAX_INSERTION_STEP_COUNT
+        with scale_frequency(not is_long), branch_if(length < _MAX_INSERTION_STEP_COUNT + 1):
+            self._sort_by_insertion(length)
+        if is_long:
+            with branch_if(length > _MAX_INSERTION_STEP_COUNT):
+                self._sort_by_merge_exchange(length)
+
+    def _sort_by_insertion(self, length: Scalar) -> None:
+        with loop_over(length, self._max_step_count) as last:
+            words = self.load_words(last)
+            with open_preheader():
+                carried = [Register(word) for word in words]
+            for register, word in zip(carried, words, strict=True):
+                register.write_value(word)
+            with loop_over(last, self._max_step_count / 2) as step:
+                pair = self.load_words(step), [register.read_value() for register in carried]
+                lesser, greater = self.order_words(*pair)
+                self.store_words(step, lesser)
+                for register, word in zip(carried, greater, strict=True):
+                    register.write_value(word)
+            self.store_words(last, [register.read_value() for register in carried])
+
+    def _sort_by_merge_exchange(self, length: Scalar) -> None:
+        """Batcher's algorithm, which is Knuth's 5.2.2M."""
+        level_count = (length - 1).compute_bit_length()
+        max_level_count = (self._max_step_count - 1).bit_length()
+        with loop_over(level_count, max_level_count, is_reversed=True) as level:
+            bit = Scalar("1") << level
+            with loop_over(level_count - level, (max_level_count + 1) / 2) as stage:
+                is_first = stage.equals(0)
+                distance = is_first.choose(bit, (Scalar("1") << (level_count - stage)) - bit)
+                offset, cursor = is_first.choose(0, bit), Counter()
+                with loop_until_exit(self._max_step_count * 0.45) as loop:
+                    base = cursor.read_count()
+                    steps = base | offset, (base | offset) + distance
+                    loop.exit_unless(steps[1] < length)
+                    records = self.order_words(*map(self.load_words, steps))
+                    for step, words in zip(steps, records, strict=True):
+                        self.store_words(step, words)
+                    cursor.write_count(((base | bit) + 1) & (bit ^ -1))
+
+
+class Record:
+    """Packs sort keys and other values. A lane without a record sorts after all that have one."""
+
+    def __init__(self, keys: Sequence[Codec], others: Sequence[Codec]) -> None:
+        self._codecs = [*keys, *others]
+        first_code = keys[0].max_code if keys else 0
+        # If the first key can have all its bits set, one more bit marks the absent records.
+        self._flag_count = int(first_code & first_code + 1 == 0)
+        self._packing = Packing([1] * self._flag_count + [item.max_code for item in self._codecs])
+        self._key_word_count = self._packing.word_indexes[self._flag_count + len(keys) - 1] + 1
+
+    def create_arrays(self, max_step_count: int) -> WordArrays:
+        """Return arrays for such records."""
+        return WordArrays(self._packing.word_indexes[-1] + 1, self._key_word_count, max_step_count)
+
+    def pack_values(self, values: Sequence[Value], mask: Mask) -> list[Value]:
+        """Return the words of the keys and the other values, which are absent outside mask."""
+        codes = [codec.encode_value(item) for codec, item in zip(self._codecs, values, strict=True)]
+        first, *others = self._packing.pack_codes([to_value(0)] * self._flag_count + codes)
+        return [select_value(mask, first, first.high), *others]
+
+    def test_present(self, words: Sequence[Value]) -> Mask:
+        """Return the lanes that have a record."""
+        return ~words[0].equals(words[0].high)
+
+    def get_word_index(self, index: int) -> int:
+        """Return which word holds the value at index."""
+        return self._packing.word_indexes[self._flag_count + index]
+
+    def unpack_value(self, word: Value, index: int) -> Value:
+        """Return the value at index, from its word."""
+        code = self._packing.unpack_code(word, self._flag_count + index)
+        return self._codecs[index].decode_value(code)
+
+
+def create_codecs(keys: Sequence[SortKey], row: Row) -> list[Codec]:
+    """Return codecs whose codes ascend in the order of keys."""
+    return [Codec(evaluate(key.expression, row), key.descending, key.nulls_first) for key in keys]
+
+
+def sort_rows(rows: Rows, keys: Sequence[SortKey], needed: Needed) -> Rows:
+    """Return dense rows in the order of keys, with only the columns needed and those of keys.
+
+    Ties have any order, unless the last key is RANK.
+    """
+    distinct_keys: dict[Expression, SortKey] = {}
+    for key in keys:
+        distinct_keys.setdefault(key.expression, key)
+    key_nodes = list_variables(*distinct_keys)
+    nodes, length = list_variables(*key_nodes, *needed), Counter()
+    with rows.iterate_rows() as (_, row):
+        values = [evaluate(node, row) for node in nodes]
+        codecs = create_codecs([distinct_keys[node] for node in key_nodes], row)
+        record = Record(codecs, [Codec(value) for value in values[len(codecs) :]])
+        arrays, step = record.create_arrays(rows.max_step_count), length.read_count()
+        arrays.store_words(step, record.pack_values(values, row.mask))
+        length.write_count(step + row.mask.test_any())
+        counter = create_integer_register(0, rows.max_step_count)
+        counter.add_value(to_value(1), row.mask)
+    arrays.sort_records(length.read_count())
+    counts = counter.read_value()
+
+    def read_column(step: Scalar, index: int) -> Value:
+        return record.unpack_value(arrays.load_word(step, record.get_word_index(index)), index)
+
+    def read_row(step: Scalar) -> Row:
+        mask = broadcast_scalar(step, 0, rows.max_step_count) < counts
+        return Row(mask, {node: partial(read_column, step, i) for i, node in enumerate(nodes)})
+
+    step_count, is_ordered = reduce_maximum(counts), tuple(keys) == (SortKey(RANK),)
+    flags = {"is_ordered": is_ordered, "is_compact": True, "is_dense": True}
+    return Rows(step_count, rows.max_step_count, read_row, sorted_by=tuple(keys), **flags)
+
+
+def order_rows(rows: Rows, needed: Needed) -> Rows:
+    """Return rows with their steps in row order."""
+    return rows if rows.is_ordered else sort_rows(rows, [SortKey(RANK)], needed)
+
+
+def follows_row_order(keys: Sequence[SortKey], row: Row) -> bool:
+    """Tell whether sorting by keys, and then by row order, gives the row order."""
+    stored_count = 0
+    for key in keys:
+        if key == SortKey(RANK):
+            return True
+        if (value := evaluate(key.expression, row)).is_uniform:
+            continue
+        if key.descending or (key.nulls_first and value.valid != TRUE):
+            return False
+        if value.order_rank == stored_count + 1:
+            stored_count += 1
+        elif not (value.is_sorted and value.valid == TRUE):
+            return False
+    return True
+
+
+def is_sorted_by(rows: Rows, keys: Sequence[SortKey]) -> bool:
+    """Tell whether the steps of rows are in the order of keys."""
+    if rows.is_single or tuple(keys) == rows.sorted_by[: len(keys)]:
+        return True
+    return rows.is_ordered and rows.probe_row(partial(follows_row_order, keys))
+
+
+class ChangeDetector:
+    """Within a loop, finds the rows whose keys differ from those of their lane's previous row."""
+
+    def __init__(self, keys: Sequence[Value], mask: Mask) -> None:
+        codecs = [Codec(key) for key in keys]
+        codes = [codec.encode_value(key) for codec, key in zip(codecs, keys, strict=True)]
+        self._codecs, self._registers = codecs, [Register(code) for code in codes]
+        self._previous_codes = [register.read_value() for register in self._registers]
+        self._has_rows = MaskRegister()
+        self.had_rows = self._has_rows.read_mask()
+        pairs = zip(codes, self._previous_codes, strict=True)
+        # A lane's first row may or may not be among them.
+        self.changes = mask & unite_masks(~code.equals(previous) for code, previous in pairs)
+        for register, code in zip(self._registers, codes, strict=True):
+            register.write_value(code, mask)
+        self._has_rows.set_lanes(mask)
+
+    def read_previous_keys(self) -> list[Value]:
+        """Return the keys of the previous row."""
+        return list(map(Codec.decode_value, self._codecs, self._previous_codes))
+
+    def read_last_keys(self) -> tuple[Mask, list[Value]]:
+        """After the loop, return the lanes with a row, and the keys of their last one."""
+        codes = (register.read_value() for register in self._registers)
+        return self._has_rows.read_mask(), list(map(Codec.decode_value, self._codecs, codes))

@@ -1,0 +1,1 @@
+"""Lowers scalar expressions to vector instructions and lookup tables."""

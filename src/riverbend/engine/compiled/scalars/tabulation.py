@@ -1,0 +1,137 @@
+"""Evaluates an expression in DuckDB once for each possible input, and looks up its results."""
+
+import itertools
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import replace
+from typing import Any, NamedTuple
+
+from riverbend.engine.compiled.ir.inputs import Derived, pass_number
+from riverbend.engine.compiled.ir.masks import TRUE
+from riverbend.engine.compiled.ir.packing import Codec
+from riverbend.engine.compiled.ir.values import Value, restrict_range, to_boolean, to_value
+from riverbend.engine.compiled.scalars.lookups import look_up, test_entries
+from riverbend.engine.compiled.scalars.texts import Dictionary, encode_texts, list_distinct_values
+from riverbend.engine.compiled.scalars.uniforms import derive_parameters_of, find_public_range
+from riverbend.model.expressions import Call, Column, Expression, Operation
+from riverbend.query.functions import MAX_TABLE_SIZE
+from riverbend.query.render.evaluation import evaluate_expression
+from riverbend.query.render.expression_sql import Parameters
+
+# These are NULL only if an argument is.
+_TOTAL_FUNCTIONS = (
+    *("like", "upper", "lower", "reverse", "length", "trim", "ltrim", "rtrim", "concat"),
+    *("contains", "starts_with", "ends_with", "strpos"),
+)
+
+
+class Domain(NamedTuple):
+    """The possible values of a Value, with NULL first if it is one, and its position among them."""
+
+    position: Value
+    values: Derived[Sequence[Any]]
+    nominal_size: int
+
+
+def _prepend_null(values: Sequence[Any]) -> list[Any]:
+    return [None, *values]
+
+
+def find_domain(value: Value) -> Domain | None:
+    """Return the domain of value, unless it is too large for a table."""
+    values: Derived[Sequence[Any]]
+    if value.dictionary:
+        values, size = value.dictionary.texts, value.dictionary.nominal_size
+        value = replace(value, low=0)
+    elif value.element == "double" or value.high - value.low >= MAX_TABLE_SIZE:
+        return None
+    else:
+        values, size = Derived(range, value.low, value.high + 1), value.high - value.low + 1
+    index = Codec(value, has_nulls_first=True).encode_value(value)
+    if value.valid == TRUE:
+        return Domain(replace(index, planes=value.planes), values, size)
+    return Domain(index, Derived(_prepend_null, values), size + 1)
+
+
+def _evaluate_product(
+    node: Expression, names: Sequence[str], parameters: Parameters, *domains: Sequence[Any]
+) -> list[Any]:
+    if not all(domains):
+        return []
+    columns = domains if len(domains) == 1 else zip(*itertools.product(*domains), strict=True)
+    return evaluate_expression(node, dict(zip(names, columns, strict=True)), parameters)
+
+
+def tabulate_expression(node: Expression, inputs: Mapping[Column, Value]) -> Value | None:
+    """Return the value of node, which reads inputs, unless they have too many combinations."""
+    domains = [domain for value in inputs.values() if (domain := find_domain(value))]
+    nominal_size = math.prod(domain.nominal_size for domain in domains)
+    if len(domains) < len(inputs) or nominal_size > MAX_TABLE_SIZE + 1:
+        return None
+    index = domains[0].position
+    for domain in domains[1:]:
+        size = pass_number(Derived(len, domain.values), 0, domain.position.high + 1)
+        index = index * size + domain.position
+    names = tuple(column.name for column in inputs)
+    arguments = node, names, derive_parameters_of(node), *(domain.values for domain in domains)
+    results = Derived(_evaluate_product, *arguments)
+    is_total = _is_total(node) and all(value.valid == TRUE for value in inputs.values())
+    return look_up_results(index, results, [node], nominal_size, is_total)
+
+
+def _is_total(node: Expression) -> bool:
+    """Tell whether node has a value wherever its columns have one."""
+    if not isinstance(node, Operation | Call):
+        return getattr(node, "value", 0) is not None
+    name = node.operator if isinstance(node, Operation) else node.function
+    if name == "left":
+        length = getattr(node.arguments[1], "value", None)
+        return isinstance(length, int) and abs(length) < 2**30 and _is_total(node.arguments[0])
+    return name in _TOTAL_FUNCTIONS and all(map(_is_total, node.arguments))
+
+
+def _mark_values(results: Sequence[Any]) -> list[bool]:
+    return [item is not None for item in results]
+
+
+def _replace_nulls(entries: Sequence[Any], results: Sequence[Any], null_entry: int) -> list[Any]:
+    pairs = zip(entries, results, strict=True)
+    return [null_entry if result is None else entry for entry, result in pairs]
+
+
+def look_up_results(
+    index: Value,
+    results: Derived[Any],
+    nodes: Sequence[Expression],
+    nominal_size: int,
+    is_total: bool = False,
+) -> Value:
+    """Return results[index]. The results are values of nodes, and is_total says none is NULL."""
+    low: Any
+    high: Any
+    kind, entries, dictionary = nodes[0].type.kind, results, None
+    if results.is_static:
+        is_total = None not in results.compute_static()
+    if kind == "text":
+        texts = Derived(list_distinct_values, results)
+        dictionary = Dictionary.create(texts, index.high + 1, nominal_size)
+        entries, low, high = Derived(encode_texts, results, texts), 0, dictionary.max_size - 1
+    elif results.is_static and kind != "boolean":
+        numbers = list_distinct_values(results.compute_static()) or [0]
+        low, high = map(float if kind == "double" else int, (numbers[0], numbers[-1]))
+    else:
+        lows, highs = zip(*map(find_public_range, nodes), strict=True)
+        low, high = min(lows), max(highs)
+    # NULL is one more number, if that needs no wider type than a second table would.
+    has_null_entry = not is_total and kind != "double" and high < 2**62
+    entries = Derived(_replace_nulls, entries, results, high + 1 if has_null_entry else low)
+    if kind == "boolean" and is_total:
+        return to_boolean(test_entries(index, entries))
+    value = look_up(index, entries, low, high + has_null_entry)
+    if has_null_entry:
+        value = restrict_range(value, low, high)
+    elif not is_total:
+        value = value.with_validity(test_entries(index, Derived(_mark_values, results)))
+    if kind == "boolean":
+        return to_boolean(value.equals(to_value(1)), value.valid)
+    return replace(value, dictionary=dictionary, is_uniform=False)

@@ -1,0 +1,75 @@
+"""A text is its index in a sorted dictionary, which may be known only when a run is bound."""
+
+import bisect
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, replace
+from typing import Any
+
+from riverbend.engine.compiled.ir.inputs import Derived, pass_number
+from riverbend.engine.compiled.ir.values import Value
+from riverbend.engine.compiled.scalars.lookups import look_up
+
+
+@dataclass(frozen=True)
+class Dictionary:
+    """Distinct texts in ascending order. Only their public sizes choose instructions."""
+
+    texts: Derived[Sequence[str]]
+    max_size: int
+    # What stands for the size when the compiler decides whether a table is too large.
+    nominal_size: int
+
+    @staticmethod
+    def create(texts: Derived[Any], max_size: int, nominal_size: int) -> "Dictionary":
+        """Return a dictionary, with its actual size if texts is static."""
+        if texts.is_static:
+            max_size = nominal_size = len(texts.compute_static())
+        return Dictionary(texts, max(max_size, 1), max(nominal_size, 1))
+
+
+def list_distinct_values(*lists: Iterable[Any]) -> list[Any]:
+    """Return the values of all lists in ascending order, without NULL."""
+    return sorted(set().union(*lists) - {None})
+
+
+def encode_texts(texts: Sequence[str | None], dictionary: Sequence[str]) -> list[int]:
+    """Return the code of each of texts, and 0 for NULL."""
+    return [0 if text is None else bisect.bisect_left(dictionary, text) for text in texts]
+
+
+def _encode_only_text(texts: Sequence[str], dictionary: Sequence[str]) -> int:
+    return encode_texts(texts, dictionary)[0] if texts else 0
+
+
+def merge_dictionaries(dictionaries: Iterable[Dictionary]) -> Dictionary:
+    """Return a dictionary with the texts of all dictionaries."""
+    distinct = list(dict.fromkeys(dictionaries))
+    if len(distinct) == 1:
+        return distinct[0]
+    return Dictionary.create(
+        Derived(list_distinct_values, *(item.texts for item in distinct)),
+        sum(item.max_size for item in distinct),
+        sum(item.nominal_size for item in distinct),
+    )
+
+
+def recode_text(value: Value, dictionary: Dictionary) -> Value:
+    """Return a text as a code of dictionary, which has all texts of its own."""
+    assert value.dictionary
+    if value.dictionary == dictionary:
+        return value
+    texts, last_code = (value.dictionary.texts, dictionary.texts), dictionary.max_size - 1
+    if value.dictionary.max_size == 1:
+        code = pass_number(Derived(_encode_only_text, *texts), 0, last_code)
+    else:
+        code = look_up(value, Derived(encode_texts, *texts), 0, last_code)
+    return replace(code, valid=value.valid, dictionary=dictionary, is_uniform=value.is_uniform)
+
+
+def unify_texts(values: Sequence[Value]) -> list[Value]:
+    """Return values, in which all texts have one dictionary."""
+    dictionaries = [value.dictionary for value in values if value.dictionary]
+    if not dictionaries:
+        return list(values)
+    merged = merge_dictionaries(dictionaries)
+    return [recode_text(value, merged) if value.dictionary else value for value in values]

@@ -1,0 +1,118 @@
+"""Compares compiled scans with DuckDB on generated statistics, under guard pages.
+
+    python -m tests.engine.compiled.campaign FIRST_SEED END_SEED [INSTRUCTION_SET ...]
+
+A seed decides the statistic, the dataset, and which kernels take its patients. Without an
+instruction set, it decides that too.
+"""
+
+import collections
+import contextlib
+import faulthandler
+import functools
+import random
+import sys
+import tempfile
+import traceback
+from decimal import Decimal
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from riverbend.engine.compiled.ir.function import UnsupportedPlanError
+from riverbend.engine.compiled.toolchain import list_instruction_sets
+from riverbend.query.compiler import compile_statistic
+from riverbend.query.limits import raise_recursion_limit
+from riverbend.query.refusals import RefusalError
+from tests.engine.compiled.harness import assert_same_values, lower_limits
+from tests.engine.neighbour_statistics import NeighbourQueryGenerator, generate_statistic
+from tests.query import clinic
+from tests.query.generator import QueryGenerator, generate_case, generate_rows, write_rows
+from tests.query.harness import allow_overflow
+from tests.query.test_searched_joins import JoinConsumerGenerator
+
+SEEDS_PER_DATASET = 10
+FAMILIES = "plain", "tables", "functions", "plain", "joins", "clipped", "plain"
+# The light row limit, and the scratch memory of a kernel with all lanes.
+LIMITS = None, (8, 128 << 20), None, (6, 1 << 20), None
+
+
+def generate_clipped_case(seed):
+    statistic, plan, parameters = generate_case(seed)
+    fields = {"max_row_norm": 1 + Decimal(seed % 7) / 4, "max_rows_per_patient": 3 + seed % 9}
+    with contextlib.suppress(RefusalError), allow_overflow():
+        plan = compile_statistic(
+            replace(statistic, noise="gaussian", **fields), QueryGenerator.schema
+        )
+    return statistic, plan, parameters
+
+
+def generate_batch(seed, family):
+    """Return a statistic, its plan, and the parameters of some runs."""
+    if family == "functions":
+        return generate_statistic(seed, NeighbourQueryGenerator)
+    generators = {"tables": clinic.ClinicGenerator, "joins": JoinConsumerGenerator}
+    generate = functools.partial(
+        generate_case, generator_type=generators.get(family, QueryGenerator)
+    )
+    statistic, plan, parameters = (generate_clipped_case if family == "clipped" else generate)(seed)
+    drawn = QueryGenerator(f"batch {seed}", False).generate_parameters()
+    other = {name: drawn[name] for name in parameters}
+    return statistic, plan, [parameters, other][: 1 + (other != parameters)]
+
+
+def write_dataset(number, family, directory):
+    if family == "tables":
+        return clinic.write_tables(clinic.generate_tables(number, 60), directory)
+    rows, source = generate_rows(number, 60), random.Random(number)
+    if number % 3 == 0:
+        # Sorts and searches take other paths for a patient with over 64 rows.
+        patient = rows[0]["patient_id"]
+        rows += [
+            row | {"patient_id": patient} for row in source.sample(rows, source.randint(60, 140))
+        ]
+    return write_rows(rows, directory, segment_row_count=300 if number % 4 == 0 else 10**6)
+
+
+def compare_dataset(number, directory, instruction_sets=(), seeds=None):
+    """Yield each seed of a dataset with its outcome, or with the exception of its comparison."""
+    family, limits = FAMILIES[number % len(FAMILIES)], LIMITS[number % len(LIMITS)]
+    available = list_instruction_sets()
+    snapshot = write_dataset(number, family, directory)
+    with lower_limits(*limits) if limits else contextlib.nullcontext():
+        for seed in range(number * SEEDS_PER_DATASET, (number + 1) * SEEDS_PER_DATASET):
+            if seeds and seed not in seeds:
+                continue
+            statistic, plan, batch = generate_batch(seed, family)
+            # Compiled scans can execute a plan with wide values on small patients.
+            plan, context = replace(plan, duckdb_reason=None), f"{statistic.sql}\n{batch}"
+            try:
+                for name in instruction_sets or [available[seed % len(available)]]:
+                    arguments = plan, statistic.parameters, snapshot, batch, name
+                    values = assert_same_values(*arguments, f"seed {seed}, {name}:\n{context}")
+                yield seed, "equal, with a nonzero value" if values.any() else "equal, all zero"
+            except UnsupportedPlanError as error:
+                yield seed, f"unsupported ({family}, {plan.cost_class}): {error}"
+            except Exception as error:
+                yield seed, error
+
+
+def main(first_seed, end_seed, *instruction_sets):
+    faulthandler.enable()
+    raise_recursion_limit()
+    seeds, outcomes = range(int(first_seed), int(end_seed)), collections.Counter()
+    for number in range(seeds[0] // SEEDS_PER_DATASET, seeds[-1] // SEEDS_PER_DATASET + 1):
+        with tempfile.TemporaryDirectory() as directory:
+            for seed, outcome in compare_dataset(number, Path(directory), instruction_sets, seeds):
+                if isinstance(outcome, Exception):
+                    print(f"seed {seed}: {type(outcome).__name__}", flush=True)
+                    if len(seeds) == 1:
+                        traceback.print_exception(outcome, limit=-25)
+                    outcome = "FAILED"
+                outcomes[outcome] += 1
+    print(*(f"{count} {name}" for name, count in outcomes.most_common()), sep="\n")
+    return int("FAILED" in outcomes)
+
+
+if __name__ == "__main__":
+    sys.exit(main(*sys.argv[1:]))
