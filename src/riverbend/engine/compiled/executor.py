@@ -15,8 +15,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from riverbend.engine.compiled.indexes import Partition, derive_partition
+from riverbend.engine.compiled.ir.derived import Resolver
 from riverbend.engine.compiled.ir.function import InstructionSet
-from riverbend.engine.compiled.ir.inputs import Resolver
 from riverbend.engine.compiled.object_files import (
     DEFAULT_TIMEOUT_SECONDS,
     compile_in_child,

@@ -4,7 +4,7 @@ from collections.abc import Iterator, Sequence
 from os.path import commonprefix
 from typing import Any, NamedTuple
 
-from riverbend.engine.compiled.ir.inputs import Derived
+from riverbend.engine.compiled.ir.derived import Derived
 from riverbend.engine.compiled.scalars.text_tests import match_text_test, split_pattern
 from riverbend.engine.compiled.scalars.uniforms import derive_uniforms, find_leaves
 from riverbend.model.expressions import Column, Expression, Operation

@@ -11,9 +11,10 @@ import struct
 import sys
 from collections.abc import Callable
 from dataclasses import dataclass, replace
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from riverbend.engine.compiled.ir.control import Scalar, widen_scalar
+from riverbend.engine.compiled.ir.derived import Dictionary
 from riverbend.engine.compiled.ir.function import (
     Element,
     apply_operation,
@@ -27,9 +28,6 @@ from riverbend.engine.compiled.ir.function import (
     get_function,
 )
 from riverbend.engine.compiled.ir.masks import FALSE, TRUE, Mask
-
-if TYPE_CHECKING:
-    from riverbend.engine.compiled.scalars.texts import Dictionary
 
 MAX_INTEGER, MAX_DOUBLE = 2**63 - 1, sys.float_info.max
 _INTEGER_ELEMENTS: tuple[Element, ...] = ("i16", "i32", "i64")
@@ -57,7 +55,7 @@ class Value:
     high: Any = 1
     valid: Mask = TRUE
     # A text is its index in this.
-    dictionary: "Dictionary | None" = None
+    dictionary: Dictionary | None = None
     # The bits of a stored code, from the lowest.
     planes: tuple[Mask, ...] = ()
     # Whether it is the same in all lanes, steps and tiles.

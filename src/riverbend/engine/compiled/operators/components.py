@@ -12,8 +12,8 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from riverbend.engine.compiled.ir.derived import Derived
 from riverbend.engine.compiled.ir.function import cast_vector
-from riverbend.engine.compiled.ir.inputs import Derived
 from riverbend.engine.compiled.ir.masks import TRUE, Mask
 from riverbend.engine.compiled.ir.values import (
     Value,

@@ -6,7 +6,7 @@ from functools import partial
 from typing import Any
 
 from riverbend.engine.compiled.ir.control import Scalar
-from riverbend.engine.compiled.ir.inputs import Derived
+from riverbend.engine.compiled.ir.derived import Derived
 from riverbend.engine.compiled.ir.masks import TRUE, Mask
 from riverbend.engine.compiled.ir.values import (
     Value,

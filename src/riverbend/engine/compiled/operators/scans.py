@@ -5,6 +5,7 @@ from functools import partial
 from typing import NamedTuple
 
 from riverbend.engine.compiled.ir.control import ZERO, Scalar, compute_address, load_scalar
+from riverbend.engine.compiled.ir.derived import Dictionary, derive_stored_texts
 from riverbend.engine.compiled.ir.function import (
     Element,
     add_cycles,
@@ -14,11 +15,7 @@ from riverbend.engine.compiled.ir.function import (
     get_function,
     memoize,
 )
-from riverbend.engine.compiled.ir.inputs import (
-    derive_stored_texts,
-    pass_array,
-    pass_array_length,
-)
+from riverbend.engine.compiled.ir.inputs import pass_array, pass_array_length
 from riverbend.engine.compiled.ir.masks import TRUE, Mask, unpack_bits
 from riverbend.engine.compiled.ir.memory import load_vector
 from riverbend.engine.compiled.ir.values import (
@@ -32,7 +29,6 @@ from riverbend.engine.compiled.ir.values import (
 from riverbend.engine.compiled.operators.rows import ORDINAL, Rows, create_single_rows
 from riverbend.engine.compiled.scalars.expressions import ColumnReader, Row
 from riverbend.engine.compiled.scalars.lookups import derive_constant
-from riverbend.engine.compiled.scalars.texts import Dictionary
 from riverbend.model.expressions import Expression
 from riverbend.model.relations import Scan
 from riverbend.model.tie_order import list_sort_columns

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from riverbend.engine.compiled.ir.derived import Dictionary
 from riverbend.engine.compiled.ir.masks import FALSE, TRUE, intersect_masks
 from riverbend.engine.compiled.ir.packing import Codec, to_integer
 from riverbend.engine.compiled.ir.values import (
@@ -42,7 +43,7 @@ from riverbend.engine.compiled.scalars.expressions import (
     evaluate,
 )
 from riverbend.engine.compiled.scalars.text_tests import MIRRORED_COMPARISONS
-from riverbend.engine.compiled.scalars.texts import Dictionary, merge_dictionaries, recode_text
+from riverbend.engine.compiled.scalars.texts import merge_dictionaries, recode_text
 from riverbend.model.expressions import (
     BOOLEAN,
     COMPARISON_OPERATORS,

@@ -5,8 +5,8 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
+from riverbend.engine.compiled.ir.derived import Derived
 from riverbend.engine.compiled.ir.function import UnsupportedPlanError, memoize
-from riverbend.engine.compiled.ir.inputs import Derived
 from riverbend.engine.compiled.ir.masks import TRUE, Mask, intersect_masks, unite_masks
 from riverbend.engine.compiled.ir.packing import to_integer
 from riverbend.engine.compiled.ir.values import (

@@ -4,7 +4,7 @@ import struct
 from collections.abc import Sequence
 from typing import Any
 
-from riverbend.engine.compiled.ir.inputs import Derived
+from riverbend.engine.compiled.ir.derived import Derived
 from riverbend.engine.compiled.ir.packing import to_integer
 from riverbend.engine.compiled.ir.values import Value, restrict_range
 from riverbend.engine.compiled.scalars.lookups import find_index, look_up

@@ -20,6 +20,7 @@ from riverbend.engine.compiled.ir.control import (
     open_preheader,
     scale_frequency,
 )
+from riverbend.engine.compiled.ir.derived import Derived
 from riverbend.engine.compiled.ir.function import (
     Element,
     apply_operation,
@@ -28,7 +29,7 @@ from riverbend.engine.compiled.ir.function import (
     emit,
     get_function,
 )
-from riverbend.engine.compiled.ir.inputs import Derived, pass_number, pass_scalar, pass_table
+from riverbend.engine.compiled.ir.inputs import pass_number, pass_scalar, pass_table
 from riverbend.engine.compiled.ir.masks import Mask, intersect_masks, unite_masks
 from riverbend.engine.compiled.ir.memory import MaskRegister, clamp_indexes, gather_elements
 from riverbend.engine.compiled.ir.values import (

@@ -6,12 +6,13 @@ from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from typing import Any, NamedTuple
 
-from riverbend.engine.compiled.ir.inputs import Derived, pass_number
+from riverbend.engine.compiled.ir.derived import Derived, Dictionary
+from riverbend.engine.compiled.ir.inputs import pass_number
 from riverbend.engine.compiled.ir.masks import TRUE
 from riverbend.engine.compiled.ir.packing import Codec
 from riverbend.engine.compiled.ir.values import Value, restrict_range, to_boolean, to_value
 from riverbend.engine.compiled.scalars.lookups import look_up, test_entries
-from riverbend.engine.compiled.scalars.texts import Dictionary, encode_texts, list_distinct_values
+from riverbend.engine.compiled.scalars.texts import encode_texts, list_distinct_values
 from riverbend.engine.compiled.scalars.uniforms import derive_parameters_of, find_public_range
 from riverbend.model.expressions import Call, Column, Expression, Operation
 from riverbend.query.functions import MAX_TABLE_SIZE

@@ -8,7 +8,7 @@ import bisect
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from riverbend.engine.compiled.ir.inputs import Derived
+from riverbend.engine.compiled.ir.derived import Derived
 from riverbend.engine.compiled.ir.values import Value, to_boolean
 from riverbend.engine.compiled.scalars.lookups import Ranges, test_ranges
 from riverbend.engine.compiled.scalars.uniforms import (

@@ -2,29 +2,13 @@
 
 import bisect
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from typing import Any
 
-from riverbend.engine.compiled.ir.inputs import Derived, pass_number
+from riverbend.engine.compiled.ir.derived import Derived, Dictionary
+from riverbend.engine.compiled.ir.inputs import pass_number
 from riverbend.engine.compiled.ir.values import Value
 from riverbend.engine.compiled.scalars.lookups import look_up
-
-
-@dataclass(frozen=True)
-class Dictionary:
-    """Distinct texts in ascending order. Only their public sizes choose instructions."""
-
-    texts: Derived[Sequence[str]]
-    max_size: int
-    # What stands for the size when the compiler decides whether a table is too large.
-    nominal_size: int
-
-    @staticmethod
-    def create(texts: Derived[Any], max_size: int, nominal_size: int) -> "Dictionary":
-        """Return a dictionary, with its actual size if texts is static."""
-        if texts.is_static:
-            max_size = nominal_size = len(texts.compute_static())
-        return Dictionary(texts, max(max_size, 1), max(nominal_size, 1))
 
 
 def list_distinct_values(*lists: Iterable[Any]) -> list[Any]:

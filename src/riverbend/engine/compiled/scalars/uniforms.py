@@ -7,7 +7,8 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import Any, NamedTuple
 
-from riverbend.engine.compiled.ir.inputs import Derived, derive_parameters, pass_number
+from riverbend.engine.compiled.ir.derived import Derived, Dictionary, derive_parameters
+from riverbend.engine.compiled.ir.inputs import pass_number
 from riverbend.engine.compiled.ir.masks import FALSE, TRUE
 from riverbend.engine.compiled.ir.values import (
     MAX_DOUBLE,
@@ -16,7 +17,7 @@ from riverbend.engine.compiled.ir.values import (
     to_boolean,
     to_value,
 )
-from riverbend.engine.compiled.scalars.texts import Dictionary, list_distinct_values
+from riverbend.engine.compiled.scalars.texts import list_distinct_values
 from riverbend.model import expressions
 from riverbend.model.expressions import (
     MAX_DATE,
