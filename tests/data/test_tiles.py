@@ -191,14 +191,13 @@ def test_one_patient_changes_only_the_tiles_of_her_class(row_count):
 
 
 def test_partition_is_found_only_if_it_has_all_admitted_rows():
-    _, by_letter, by_type, by_listed_types = list_tile_layouts(SCHEMA)
+    _, by_letter, by_type = list_tile_layouts(SCHEMA)
     assert by_letter.find_partition(["E11", "I10"]) is None
     assert by_letter.find_partition(["E10"], ["E1"]) == by_letter.assign_partition("E11.9")
     assert by_letter.find_partition(prefixes=[""]) is None
-    assert by_type.find_partition(["inpatient"]) == 1
+    assert by_type.find_partition(["inpatient"]) == 0
     assert by_type.find_partition(prefixes=["inpatient"]) is None
-    assert by_type.find_partition(["inpatient", "emergency"]) is None
-    assert by_listed_types.find_partition(["inpatient", "emergency"]) == 0
-    assert by_listed_types.find_partition(["inpatient", "outpatient"]) is None
-    assert by_type.has_columns({"visits": ["age", "visit_type"]})
-    assert not by_type.has_columns({"visits": ["hba1c"]})
+    assert by_type.find_partition(["inpatient", "emergency"]) == 0
+    assert by_type.find_partition(["inpatient", "outpatient"]) is None
+    assert by_type.has_columns({"visits": ["age", "visit_id"]})
+    assert not by_type.has_columns({"visits": ["age"], "person": []})

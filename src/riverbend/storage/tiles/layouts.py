@@ -1,7 +1,7 @@
 """The tile layouts of a dataset. They follow from its schema alone, so all of this is public.
 
 A layout is one arrangement of rows in tiles. The base layout has all rows of all tables. A layout
-of an index has some rows and columns of one table, in partitions. A patient has a lane in each
+of an index has some rows of one table, in partitions. A patient has a lane in each
 partition that has a row of hers, so a scan can read only one partition of one layout.
 """
 
@@ -61,42 +61,29 @@ class TileLayout(NamedTuple):
 
 @functools.lru_cache(16)
 def list_tile_layouts(schema: Schema) -> tuple[TileLayout, ...]:
-    """Return the base layout, and then those of each index, the finest first.
+    """Return the base layout, and then one for each index. A layout's number is its index here.
 
-    A layout's number is its index here.
+    Every layout has all columns, since tiles have no row
+    numbers through which to read others, and a column takes memory only once a plan reads it.
     """
     tables = schema.list_tables()
-    base_layout = TileLayout(tuple((table.table, _list_columns(table, None)) for table in tables))
-    index_layouts = (
-        layout
-        for table in tables
-        for index in table.indexes
-        for layout in _plan_index(table, index)
-    )
-    return base_layout, *index_layouts
+    layouts = [_plan_index(table, index) for table in tables for index in table.indexes]
+    return TileLayout(tuple(map(_list_columns, tables))), *layouts
 
 
-def _plan_index(table: Schema, index: Index) -> list[TileLayout]:
-    """Return a layout with a partition per key, and one with a partition for all listed keys.
+def _plan_index(table: Schema, index: Index) -> TileLayout:
+    """Prefer coarse partitions, each of which serves every filter that a part of it would.
 
-    An index of all prefixes is keyed by the first character. One partition then serves any filter
-    that a finer one would, and also one that admits a range of prefixes.
+    So listed values share one partition, and prefixes are cut to their first character.
     """
-    tables = ((table.table, _list_columns(table, index)),)
-    if index.prefix_length and not index.values:
-        return [TileLayout(tables, index.column, 1)]
-    keys = index.values or table.get_column(index.column).values
+    tables = (_list_columns(table),)
+    if index.values:
+        return TileLayout(tables, index.column, index.prefix_length, (index.values,))
+    keys = () if index.prefix_length else table.get_column(index.column).values
     partition_keys = tuple((key,) for key in keys) if len(keys) <= HASHED_PARTITION_COUNT else ()
-    layouts = [TileLayout(tables, index.column, index.prefix_length, partition_keys)]
-    if len(index.values) > 1:
-        layouts.append(TileLayout(tables, index.column, index.prefix_length, (index.values,)))
-    return layouts
+    return TileLayout(tables, index.column, min(index.prefix_length, 1), partition_keys)
 
 
-def _list_columns(table: Schema, index: Index | None) -> tuple[str, ...]:
-    columns = [column for column in table.columns if column.name != table.privacy_unit]
-    if index is None:
-        return tuple(column.name for column in columns)
-    if index.columns is None:
-        return tuple(column.name for column in columns if column.type != "identifier")
-    return tuple(column.name for column in columns if column.name in (index.column, *index.columns))
+def _list_columns(table: Schema) -> tuple[str, tuple[str, ...]]:
+    names = (column.name for column in table.columns if column.name != table.privacy_unit)
+    return table.table, tuple(names)
