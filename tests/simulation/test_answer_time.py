@@ -11,11 +11,13 @@ from riverbend.owner.compute.scheduler import Scheduler
 from tests.simulation.hospital_model import HospitalModel, create_statistic
 from tests.simulation.injection import Injection, inject_bug, replace_result
 from tests.simulation.timing_campaign import (
+    CASES,
     COVERED_CASES,
     STRATEGIES,
     compute_accuracy,
     list_log_ratios,
 )
+from tests.simulation.timing_targets import TARGETS
 
 ADD_REPLY = "self._padder.add_reply(attempt, outcome, now)"
 
@@ -73,6 +75,12 @@ def test_waits_for_a_core_reach_the_scheduler_only_noised(strategy):
 def test_contended_cores_keep_the_documented_bound(strategy):
     case = COVERED_CASES["linear, the largest patient"]._replace(outside_wait_seconds=0.05)
     assert compute_accuracy(list_log_ratios(case, strategy, trial_count=10)) < 0.61
+
+
+@pytest.mark.parametrize("design", TARGETS)
+def test_attacks_find_a_patient_who_adds_far_more_than_her_bound(design):
+    log_ratios = list_log_ratios(CASES["linear, 16 times p"], "tuned", 20, design=design)
+    assert compute_accuracy(log_ratios) > 0.72
 
 
 @pytest.mark.parametrize("leak", LEAKS)

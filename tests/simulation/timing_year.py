@@ -33,8 +33,13 @@ SIZES = {
     "medium": Size(55e6, 3, 1500, 150),
     "small": Size(10e6, 1, 1000, 100),
 }
-# jobs: each job is padded. rounds: the accounts as shipped. The others use one account for any p.
-DESIGNS = ("jobs", "rounds", "prepaid", "saving", "overruns")
+# jobs      the default scheduler
+# rounds    scan_rounds
+# prepaid   rounds that are never padded, for any p
+# saving    rounds with the ordinary plans' account, for any p
+# overruns  rounds with the wide plans' account, for any p
+# workers   rounds of one worker each, which leaves scans that share a cache uncovered
+DESIGNS = ("jobs", "rounds", "prepaid", "saving", "overruns", "workers")
 _MEDIAN_SECONDS_PER_ROW, _STATISTIC_SIGMA, _RUN_SIGMA = 0.023 / 55e6 / 2, 1.15, 0.22
 _BATCH_EXPONENT, _SEGMENT_ROW_COUNT, _NEW_STATISTIC_SHARE = 0.83, 8e6, 0.06
 _STALL_PROBABILITY, _MEAN_STALL_SECONDS = 0.01, 0.01
@@ -63,6 +68,9 @@ class YearSimulation:
         self._stall_generator, self._is_in_burst = random.Random(seed + 1), False
         create_hospital = HospitalModel if design == "jobs" else RoundHospital
         self.hospital = create_hospital(seed, size.worker_count)
+        if design == "workers":
+            names = list(map(str, range(3 * size.worker_count)))
+            self.hospital = RoundHospital(seed, replica_names=names)
         self.hospital.compute_scan_seconds = compute_batch_seconds
         self.hospital.draw_slowdown = self._draw_slowdown
         self.hospital.draw_stall_seconds = self._draw_stall_seconds
@@ -88,7 +96,7 @@ class YearSimulation:
         statistic = hospital.create_statistic(self._patient_seconds, segment_count)
         if self._design == "overruns":
             statistic.account = hospital.accounts["rounds/wide"]
-        elif self._design != "rounds":
+        elif self._design in ("prepaid", "saving"):
             statistic.account = hospital.accounts["rounds/ordinary"]
             statistic.account.saves_deposits = self._design == "saving"
         return statistic, seconds

@@ -24,8 +24,8 @@ _PREPAID_LEASE_SHARE = 1 / 256
 # The initial balance pays for this many days of this many runs. Deposits are constant until half of
 # it is gone. Under a higher load they settle at the accrual per run.
 _INITIAL_DAY_COUNT, _EXPECTED_DAILY_RUN_COUNT = 30, 2000
-# In deposits of one run: the savings with which a leader starts, and the most that it keeps.
-_INITIAL_SAVINGS_COUNT, _MAX_SAVINGS_COUNT = 4096, 8192
+# As shares of that half: the savings with which a leader starts, and the most that it keeps.
+_INITIAL_SAVINGS_SHARE, _MAX_SAVINGS_SHARE = 1 / 8, 1 / 4
 # A round of n runs stakes at most n / (n + this) of the savings.
 _SAVINGS_RUN_COUNT = 64
 # A round that has no use for this many of its deposits is faster without padding.
@@ -104,7 +104,9 @@ class PrepaidAccount(EvidenceAccount):
     def __post_init__(self) -> None:
         self._stored_evidence = self.spent_evidence
         # The initial savings are charged with the first round.
-        self._savings = self._uncharged_savings = _INITIAL_SAVINGS_COUNT * self._compute_deposit(1)
+        self._savings = self._uncharged_savings = (
+            _INITIAL_SAVINGS_SHARE * self._get_usable_balance()
+        )
 
     def quote_stake(
         self, run_count: int, patient_seconds: float, max_evidence: float, is_measuring: bool
@@ -136,10 +138,13 @@ class PrepaidAccount(EvidenceAccount):
     def close_stake(self, stake: Stake, overrun_level: int | None) -> None:
         """See EvidenceAccount."""
         savings = self._savings + stake.evidence - _compute_charge(stake, overrun_level)
-        self._savings = min(savings, _MAX_SAVINGS_COUNT * self._compute_deposit(1))
+        self._savings = min(savings, _MAX_SAVINGS_SHARE * self._get_usable_balance())
+
+    def _get_usable_balance(self) -> float:
+        return min(self.get_balance(), self.yearly_evidence * self.initial_share / 2)
 
     def _compute_deposit(self, run_count: int) -> float:
-        balance = min(self.get_balance(), self.yearly_evidence * self.initial_share / 2)
+        balance = self._get_usable_balance() - self._uncharged_savings
         horizon_run_count = _EXPECTED_DAILY_RUN_COUNT * _INITIAL_DAY_COUNT / 2
         return min(balance * run_count / (horizon_run_count + run_count), MAX_DRAW_EVIDENCE)
 

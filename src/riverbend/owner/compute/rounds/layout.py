@@ -25,11 +25,12 @@ from riverbend.owner.compute.tasks import ComputePartials
 PART_OVERHEAD_SECONDS, _MIN_PART_SECONDS = 0.001, 0.002
 # A padded duration is this many times the estimate, plus the margin.
 _PADDING_FACTOR = 1.05
-# The noise scale is at least this share of the estimate, whose error grows with it.
-_MIN_SCALE_SHARE = 0.02
+# The noise scale is at least these shares of the estimate and of the expected waits for a core,
+# since narrower noise would only make the overruns that their variation causes costlier.
+_MIN_SCALE_SHARE, _WAIT_SCALE_SHARE = 0.02, 0.25
 # Each level's margin has this many more of its scales than the one below, and at most this scale.
 _LEVEL_MARGIN_SCALE_COUNT, _MAX_LEVEL_SCALE_SECONDS = 0.7, 0.5
-# A replica's slowdown lengthens padded durations only beyond this, since stalls alone cause that.
+# A replica's slowdown counts as waits only beyond this, since rare stalls alone cause that.
 _IGNORED_SLOWDOWN = 1.5
 # The share of a stake that pays for the scans' CPU times: usually, and if an estimate needs them.
 _CPU_SHARE, _MEASURING_CPU_SHARE = 1 / 8, 1 / 2
@@ -72,10 +73,14 @@ def quote_round(
     run_count: int,
     sensitivity_seconds: float,
     load_seconds: float,
+    slowdown: float = 1.0,
     is_measuring: bool = False,
 ) -> Quote:
     """Return the noise for run_count distinct runs, whose busiest worker needs load_seconds."""
-    max_evidence = (sensitivity_seconds / (_MIN_SCALE_SHARE * load_seconds)) ** 2
+    wait_seconds = load_seconds * max(slowdown - _IGNORED_SLOWDOWN, 0)
+    min_scale = _MIN_SCALE_SHARE * load_seconds + _WAIT_SCALE_SHARE * wait_seconds
+    max_evidence = (sensitivity_seconds / min_scale) ** 2
+    load_seconds += wait_seconds
     fields = statistic.limits.patient_seconds, max_evidence, is_measuring
     stake = statistic.account.quote_stake(run_count, *fields)
     cpu_evidence = stake.evidence * (_MEASURING_CPU_SHARE if is_measuring else _CPU_SHARE)
@@ -202,12 +207,12 @@ def build_round(
     statistics = [item.batch.statistic for item in requests]
     streamed = [item for item in statistics if item.min_part_count > 1]
     other_seconds = max((s.load_seconds / s.limits.segment_count for s in streamed), default=0.0)
-    seconds = load_seconds * max(replica.slowdown / _IGNORED_SLOWDOWN, 1) + other_seconds
-    quote = quote_round(statistics[0], run_count, sensitivity_seconds, seconds)
+    fields = run_count, sensitivity_seconds, load_seconds + other_seconds, replica.slowdown
+    quote = quote_round(statistics[0], *fields)
     if any(item.cost.needs_measurement() for item in statistics):
-        measuring = quote_round(statistics[0], run_count, sensitivity_seconds, seconds, True)
-        # A lower estimate could save at most seconds.
-        if measuring.expected_seconds - seconds < _MAX_MEASURING_DELAY_FACTOR * seconds:
+        measuring = quote_round(statistics[0], *fields, is_measuring=True)
+        # A lower estimate could save at most load_seconds.
+        if MEAN_SCALE_COUNT * measuring.noise_scale < _MAX_MEASURING_DELAY_FACTOR * load_seconds:
             quote = measuring
     # Another scan of the round can slow this one for as long as the patient prolongs the other.
     shared_seconds = sensitivity_seconds * (len(requests) > 1)
@@ -219,7 +224,9 @@ def build_round(
     failures = requests[0].batch.failures
     compilation_seconds = failures.compilation_seconds * failures.has_slow_compilation()
     expected_seconds = quote.expected_seconds + compilation_seconds
-    hedge_seconds = expected_seconds + 2 * load_seconds * min_slowdown - seconds + other_seconds
+    hedge_seconds = expected_seconds + load_seconds * min(
+        2 * min_slowdown - replica.slowdown, min_slowdown
+    )
     hedge_seconds += _HEDGE_SECONDS + _HEDGE_SCALE_COUNT * quote.noise_scale + other_seconds
     hedge_seconds += 3 * quote.noise_scale * (not quote.min_seconds)
     is_predictable = not needs_planning and all(item.cost.scan_count for item in statistics)

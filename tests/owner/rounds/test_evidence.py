@@ -1,0 +1,111 @@
+"""The steps of the proof in journal/scan-rounds.md, and the accounts that it relies on."""
+
+import math
+import random
+import statistics
+
+import pytest
+
+from riverbend.owner.compute.padding.evidence import MAX_POOL_EVIDENCE
+from riverbend.owner.compute.rounds import evidence, noise
+
+ORDER = noise.RENYI_ORDER
+
+
+def compute_log_moment(shift):
+    """Return the charge of an overrun for a shift in scales, times 3 * (ORDER - 1)."""
+    return ORDER * shift - math.log1p(ORDER * math.expm1(shift))
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize("level", [0, 1, 5])
+@pytest.mark.parametrize("stake", [1e-9, 1e-6, 1e-3, 0.01, noise.MAX_DRAW_EVIDENCE])
+def test_charge_covers_the_renyi_divergence_of_a_draw(stake, level, sign):
+    shift = sign / (noise.compute_noise_scale(1, stake) * noise.LEVEL_FACTOR**level)
+    charge = noise.compute_level_evidence(stake, level)
+    assert 0.3 * charge < compute_log_moment(shift) / (3 * (ORDER - 1)) <= charge
+
+
+@pytest.mark.parametrize("shift", [0.1, -0.1, 0.01])
+@pytest.mark.parametrize("max_hazard", [0.01, 1, 5, 400])
+def test_likelihood_ratio_less_the_charges_is_a_martingale(shift, max_hazard):
+    """A draw's hazard is exponential, and it overruns if that is below max_hazard."""
+    factor, step = math.exp(shift), max_hazard / 100_000
+
+    def compute_term(hazard, has_overrun):
+        log_ratio = shift * has_overrun - (factor - 1) * hazard
+        exponent = ORDER * log_ratio - compute_log_moment(shift) * has_overrun - hazard
+        return math.exp(exponent)
+
+    total = sum(compute_term((index + 0.5) * step, True) * step for index in range(100_000))
+    assert total + compute_term(max_hazard, False) == pytest.approx(1, abs=1e-5)
+
+
+def test_draws_have_the_distribution_of_the_proof():
+    generator = random.Random(0)
+    draws = [noise.draw_overrun(1.0, 0.1, [1.5, 2.3], generator) for _ in range(40_000)]
+    wide_share, share = (-math.expm1(-noise.NOISE_SHIFT * math.exp(-n)) for n in (6.5, 5))
+    expected = {1: wide_share, 0: (1 - wide_share) * share, None: (1 - wide_share) * (1 - share)}
+    for level, probability in expected.items():
+        assert statistics.mean(item == level for _, item in draws) == pytest.approx(
+            probability, 0.06
+        )
+    assert {seconds for seconds, level in draws if level is None} == {1.5}
+
+
+def test_accounts_add_up_to_the_stated_bound():
+    total, delta = sum(evidence.YEARLY_EVIDENCE.values()), 0.8e-5
+    epsilon = 3 * total + math.log1p(-1 / ORDER) - math.log(delta * ORDER) / (ORDER - 1)
+    assert epsilon < 4.4
+    assert total < sum(MAX_POOL_EVIDENCE.values())
+
+
+@pytest.mark.parametrize("name", evidence.YEARLY_EVIDENCE)
+@pytest.mark.parametrize("seed", range(3))
+def test_no_history_spends_more_than_the_log_and_the_year_allow(name, seed):
+    generator, totals, charged_evidence, day_count = random.Random(seed), [0.0], 0.0, 0.0
+    for _ in range(300):
+        # Each leader has its own clock.
+        day_count = generator.uniform(-100, 1000)
+        account = evidence.create_account(name, lambda d=day_count: d, totals.append, max(totals))
+        stakes = []
+        for _ in range(generator.randrange(60)):
+            fields = generator.choice([1, 5000]), 1.0, math.inf, generator.random() < 0.1
+            stakes.append(account.quote_stake(*fields))
+            account.open_stake(stakes[-1])
+            if len(stakes) == 3:
+                level = generator.choice([0, 0, 0, 1, None])
+                account.close_stake(stake := stakes.pop(0), level)
+                charged_evidence += 0 if level is None else stake.evidence / 4**level
+                assert charged_evidence <= max(totals) + 1e-12
+    assert 0.9 < max(totals) / evidence.YEARLY_EVIDENCE[name] < 1 + 1e-6
+
+
+def spend_rounds(account, count, overrun_level):
+    """Return the last stake."""
+    for _ in range(count):
+        account.open_stake(stake := account.quote_stake(1, 5e-6, math.inf, False))
+        account.close_stake(stake, overrun_level)
+    return stake
+
+
+def test_overruns_spend_only_savings_which_then_recover():
+    punctual, late = (evidence.create_account("rounds/ordinary", float, float) for _ in range(2))
+    usual_stake, late_stake = spend_rounds(punctual, 2000, None), spend_rounds(late, 2000, 0)
+    assert late.spent_evidence == punctual.spent_evidence
+    assert usual_stake.evidence > 50 * late_stake.evidence >= 50 * late_stake.deposit
+    assert spend_rounds(late, 6000, None).evidence > usual_stake.evidence
+
+
+def test_deposits_are_equal_all_year_and_need_few_log_entries():
+    day_counts, totals = [0], []
+    account = evidence.create_account("rounds/ordinary", lambda: day_counts[-1], totals.append)
+    deposits = []
+    for day_count in range(366):
+        day_counts.append(day_count)
+        for _ in range(40):
+            account.open_stake(stake := account.quote_stake(50, 5e-6, math.inf, False))
+            account.close_stake(stake, 0)
+        deposits.append(stake.deposit)
+    assert min(deposits) == max(deposits)
+    assert len(totals) < 366 * 2000 / 200

@@ -1,0 +1,268 @@
+"""The round scheduler with modelled workers, in simulated time."""
+
+import collections
+import math
+import random
+import statistics
+
+import pytest
+
+from riverbend.owner.compute import tasks
+from riverbend.owner.compute.arrays.placement import Placement
+from riverbend.owner.compute.deadlines import DeadlineError
+from riverbend.owner.compute.jobs import WorkerId
+from riverbend.owner.compute.rounds import noise
+from riverbend.system.errors import PermissionDeniedError
+from tests.simulation.hospital_model import SNAPSHOT_ID
+from tests.simulation.round_model import RoundHospital
+from tests.simulation.timing_year import SIZES, YearSimulation, get_p99
+
+LIGHT_SECONDS, PAIRS_SECONDS = 5e-6, 0.276
+
+
+def create_known_statistic(hospital, seconds, patient_seconds=LIGHT_SECONDS, **fields):
+    """Return a statistic whose cost all replicas have measured."""
+    statistic = hospital.create_statistic(patient_seconds, **fields)
+    statistic.cost.seconds, statistic.cost.variance = seconds, (seconds / 10) ** 2
+    statistic.cost.scan_count = statistic.cost.measurement_count = 10
+    statistic.used_workers.update(hospital.workers)
+    return statistic
+
+
+def measure_wait(hospital, statistic, seconds, **options):
+    work = hospital.submit_run(statistic, seconds, **options)
+    hospital.run_for(60)
+    return hospital.get_wait(work)
+
+
+def list_part_segments(started, segment_count):
+    return {s.task.part_index * segment_count // s.task.part_count for s in started.call.scans}
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_random_traffic_ends_and_every_round_has_noise_for_its_layout(seed):
+    generator = random.Random(seed)
+    hospital = RoundHospital(seed, generator.choice([1, 2, 8]), replica_names="abc"[: 1 + seed % 3])
+    bounds = [generator.choice([2e-6, 5e-6, 3e-5, 4e-4, 0.02]) for _ in range(6)]
+    counts = (generator.choice([1, 3, 64]) for _ in bounds)
+    items = [hospital.create_statistic(p, 4, max_run_count=next(counts)) for p in bounds]
+    if seed % 5 == 0:
+        for item in items:
+            item.placement = Placement(tuple(hospital.scheduler.queue.replicas))
+            item.min_part_count = 1 + seed % 2
+    hospital.draw_stall_seconds = lambda: generator.expovariate(5) * (generator.random() < 0.02)
+    works = []
+    for index in range(200):
+        seconds, parameters = generator.lognormvariate(-5, 2), b"%d" % generator.randrange(20)
+        fields = generator.choice(items), seconds, f"researcher-{index % 3}", 1e4
+        works.append(hospital.submit_run(*fields, parameters=parameters))
+        if index % 20 == 0:
+            hospital.submit_planning(generator.choice([0.05, 2]))
+        if generator.random() < 0.3:
+            hospital.run_for(generator.expovariate(100))
+    hospital.run_for(5000)
+    assert max(map(hospital.get_wait, works)) < math.inf
+    assert len(hospital.releases) == 210
+    parameters = {work.task.runs[0]: work.parameters for work in works}
+    for started in hospital.rounds:
+        shifts, spent_evidence = collections.Counter(), 0.0
+        for batch, scan in zip(started.batches, started.call.scans, strict=True):
+            assert len(scan.task.runs) <= batch.statistic.limits.max_run_count
+            assert batch.statistic.account is started.account
+            count = len({parameters[run] for run in scan.task.runs})
+            shift = count * batch.statistic.limits.patient_seconds
+            shifts.update(dict.fromkeys(scan.worker_indexes, shift))
+            spent_evidence += invert_noise_scale(shift, scan.cpu_noise_scale)
+        spent_evidence += invert_noise_scale(max(shifts.values()), started.call.noise_scale)
+        assert spent_evidence <= started.stake.evidence * (1 + 1e-9)
+        pairs = zip(started.batches, started.call.scans, strict=True)
+        uses = [(batch.statistic, index) for batch, scan in pairs for index in scan.worker_indexes]
+        assert len(uses) == len(set(uses))
+
+
+def invert_noise_scale(shift, noise_scale):
+    evidence = (noise_scale / shift - 2.5) ** -2
+    assert noise.compute_noise_scale(shift, evidence) == pytest.approx(noise_scale)
+    return evidence
+
+
+def test_lone_run_is_spread_over_one_node_and_needs_one_message():
+    hospital = RoundHospital(worker_count=8)
+    assert measure_wait(hospital, create_known_statistic(hospital, 0.08), 0.08) < 0.03
+    [started] = hospital.rounds
+    assert len(started.worker_indexes) == 8 and not hospital.side_attempts
+
+
+def test_long_scan_is_spread_over_all_nodes():
+    hospital = RoundHospital(worker_count=2)
+    assert measure_wait(hospital, create_known_statistic(hospital, 1.2), 1.2) < 0.4
+    assert {started.replica.name for started in hospital.rounds} == set("abc")
+
+
+def test_equal_runs_are_scanned_once():
+    hospital = RoundHospital(replica_names="a")
+    statistic = create_known_statistic(hospital, 0.001)
+    works = [hospital.submit_run(statistic, 0.001, parameters=b"") for _ in range(50)]
+    hospital.run_for(1)
+    assert max(map(hospital.get_wait, works)) < 1
+    assert [batch.run_count for item in hospital.rounds for batch in item.batches] == [1]
+
+
+def test_estimate_rises_and_falls():
+    hospital = RoundHospital(worker_count=2)
+    statistic, waits = hospital.create_statistic(LIGHT_SECONDS), []
+    for seconds in (0.004, 0.08, 0.004):
+        waits.append([measure_wait(hospital, statistic, seconds) for _ in range(300)][-20:])
+        assert statistic.cost.seconds == pytest.approx(seconds, abs=0.005 + seconds / 4)
+    assert statistics.median(waits[2]) < 1.3 * statistics.median(waits[0])
+
+
+def test_scan_that_is_far_longer_than_expected_is_interrupted_and_delays_no_other():
+    hospital = RoundHospital()
+    short, long = (create_known_statistic(hospital, 0.002) for _ in range(2))
+    long_work, works = hospital.submit_run(long, 12, "mallory"), []
+    for _ in range(100):
+        hospital.run_for(0.1)
+        works.append(hospital.submit_run(short, 0.002))
+    hospital.run_for(30)
+    assert hospital.get_wait(long_work) < 15 and long.plan_generation > 0
+    assert max(map(hospital.get_wait, works)) < 1.5
+
+
+def test_backlog_of_one_researcher_delays_another_by_about_one_round():
+    hospital = RoundHospital(worker_count=2)
+    statistic = create_known_statistic(hospital, 0.05)
+    backlog = [hospital.submit_run(statistic, 0.05, "mallory") for _ in range(1000)]
+    hospital.run_for(2)
+    assert measure_wait(hospital, create_known_statistic(hospital, 0.01), 0.01) < 0.6
+    assert 8 < max(map(hospital.get_wait, backlog)) < 13
+
+
+def test_wide_plans_leave_ordinary_runs_a_replica_and_their_evidence():
+    hospital = RoundHospital(worker_count=2)
+    ordinary = create_known_statistic(hospital, 0.01)
+    usual_seconds = measure_wait(hospital, ordinary, 0.01)
+    for patient_seconds in (0.0004, 0.005, PAIRS_SECONDS):
+        statistic = hospital.create_statistic(patient_seconds)
+        for _ in range(100):
+            hospital.submit_run(statistic, 0.1, "mallory", 600)
+    waits = []
+    for _ in range(30):
+        hospital.run_for(0.33)
+        waits.append(hospital.submit_run(ordinary, 0.01))
+    hospital.run_for(1)
+    assert statistics.median(map(hospital.get_wait, waits)) <= 1.05 * usual_seconds
+    assert max(map(hospital.get_wait, waits)) < 0.1
+
+
+def test_sorted_pairs_fit_the_default_deadline_and_a_shorter_one_is_refused_at_once():
+    hospital = RoundHospital()
+    statistic = hospital.create_statistic(PAIRS_SECONDS)
+    assert measure_wait(hospital, statistic, 0.5) < 28
+    work = hospital.submit_run(statistic, 0.5, timeout_seconds=10)
+    hospital.run_for(0.001)
+    assert 20 < hospital.releases[work][1].padded_seconds < 28
+
+
+def test_estimate_that_refuses_runs_is_measured_again():
+    hospital = RoundHospital()
+    statistic = create_known_statistic(hospital, 100)
+    statistic.cost.measurement_count = 1
+    works = [hospital.submit_run(statistic, 0.01, timeout_seconds=20) for _ in range(5)]
+    hospital.run_for(30)
+    assert type(hospital.releases[works[0]][1]) is DeadlineError
+    assert measure_wait(hospital, statistic, 0.01, timeout_seconds=20) < 20
+
+
+def test_round_with_a_stuck_worker_is_hedged_on_another_replica():
+    hospital = RoundHospital(worker_count=2)
+    statistic = create_known_statistic(hospital, 0.02)
+    hospital.slowdowns[WorkerId("a", 1)] = math.inf
+    assert measure_wait(hospital, statistic, 0.02) < 0.12
+    assert measure_wait(hospital, statistic, 0.02) < 0.03
+
+
+def test_slow_replica_is_soon_avoided():
+    hospital = RoundHospital()
+    statistic = create_known_statistic(hospital, 0.02)
+    hospital.slowdowns[WorkerId("a", 0)] = 10
+    waits = [measure_wait(hospital, statistic, 0.02) for _ in range(20)]
+    assert max(waits) < 0.15 and statistics.median(waits) < 0.05
+
+
+@pytest.mark.parametrize("fault", ["crashing_workers", "refusing_replicas"])
+def test_run_survives_one_faulty_replica(fault):
+    hospital = RoundHospital()
+    getattr(hospital, fault).update([WorkerId("a", 0), "a"])
+    assert measure_wait(hospital, create_known_statistic(hospital, 0.01), 0.01) < 0.1
+
+
+def test_error_of_a_majority_reaches_the_caller():
+    hospital = RoundHospital()
+    hospital.refusing_replicas.update("ab")
+    work = hospital.submit_run(hospital.create_statistic(LIGHT_SECONDS), 0.01)
+    hospital.run_for(1)
+    assert type(hospital.releases[work][1]) is PermissionDeniedError
+
+
+def test_invalid_run_fails_alone():
+    hospital = RoundHospital()
+    statistic = create_known_statistic(hospital, 0.001)
+    works = [hospital.submit_run(statistic, 0.001, is_invalid=n == 7) for n in range(30)]
+    hospital.run_for(5)
+    assert [n for n, work in enumerate(works) if hospital.get_wait(work) == math.inf] == [7]
+    assert type(hospital.releases[works[7]][1]) is tasks.ExecutionError
+
+
+def test_large_plan_runs_only_on_workers_with_its_memory():
+    hospital = RoundHospital(worker_count=4)
+    workers = dict.fromkeys(hospital.workers, frozenset([SNAPSHOT_ID]))
+    hospital.scheduler.set_workers(workers, dict.fromkeys("abc", (2**32, 2**32, 2**28, 2**28)))
+    hospital.low_memory_workers = {worker for worker in hospital.workers if worker.worker_index}
+    statistic = create_known_statistic(hospital, 0.04, min_memory_bytes=2**31)
+    assert measure_wait(hospital, statistic, 0.04) < 1
+    assert [item.worker_indexes for item in hospital.rounds] == [{0, 1}, {0}, {0}]
+
+
+def test_slow_compilations_finish_and_leave_workers_to_runs():
+    hospital = RoundHospital(worker_count=2)
+    statistic, slow = (create_known_statistic(hospital, 0.005) for _ in range(2))
+    hospital.compilation_seconds[slow] = 3
+    plannings = [hospital.submit_planning(10, "mallory") for _ in range(4)]
+    slow_work, works = hospital.submit_run(slow, 0.005, "mallory"), []
+    for _ in range(100):
+        hospital.run_for(0.5)
+        works.append(hospital.submit_run(statistic, 0.005))
+    hospital.run_for(100)
+    assert all(hospital.releases[work][1] is None for work in plannings)
+    assert hospital.get_wait(slow_work) < 10 and max(map(hospital.get_wait, works)) < 0.5
+
+
+def test_each_replica_scans_only_the_segments_that_it_holds():
+    hospital = RoundHospital(worker_count=2)
+    items = [create_known_statistic(hospital, 0.02, segment_count=3) for _ in range(5)]
+    for item in items:
+        item.placement = Placement(tuple("abc"))
+    works = [hospital.submit_run(items[index % 5], 0.02) for index in range(60)]
+    hospital.run_for(5)
+    assert max(map(hospital.get_wait, works)) < 1
+    for started in hospital.rounds:
+        assert list_part_segments(started, 3) == {"abc".index(started.replica.name)}
+
+
+def test_beyond_memory_each_segment_is_read_once_for_all_queued_runs():
+    hospital = RoundHospital(worker_count=2, replica_names="a")
+    items = [create_known_statistic(hospital, 0.02, segment_count=6) for _ in range(10)]
+    for item in items:
+        item.min_part_count, item.load_seconds = 2, 1.2
+    works = [hospital.submit_run(items[index % 10], 0.02) for index in range(40)]
+    hospital.run_for(10)
+    assert max(map(hospital.get_wait, works)) < 10
+    assert [list_part_segments(item, 6) for item in hospital.rounds] == [{n} for n in range(6)]
+
+
+@pytest.mark.parametrize("slowdown", [1, 4], ids=["dedicated cores", "shared cores"])
+def test_fiftieth_burst_is_as_fast_as_the_first(slowdown):
+    simulation = YearSimulation("rounds", SIZES["small"], LIGHT_SECONDS, slowdown=slowdown)
+    waits = [get_p99(simulation.run_burst()) for _ in range(55)]
+    assert statistics.median(waits[-10:]) < 1.2 * statistics.median(waits[:10])
