@@ -23,6 +23,8 @@ from riverbend.owner.compute.tasks import ComputePartials
 
 # The time of a part outside its scan, and the least that its scan should take.
 PART_OVERHEAD_SECONDS, _MIN_PART_SECONDS = 0.001, 0.002
+# A load counts as this many deviations above its estimate.
+_DEVIATION_COUNT = 0.5
 # A padded duration is this many times the estimate, plus the margin.
 _PADDING_FACTOR = 1.05
 # The noise scale is at least these shares of the estimate and of the expected waits for a core,
@@ -105,11 +107,17 @@ class ScanRequest:
     part_indexes: range = range(0)
 
     def estimate_seconds(self) -> float:
-        """Return the CPU time of its parts together. An uncertain estimate counts for more."""
-        batch, cost = self.batch, self.batch.statistic.cost
+        """Return the CPU time of its parts together."""
+        return self.batch.statistic.cost.seconds * self._get_weight()
+
+    def get_deviation_seconds(self) -> float:
+        """Return the uncertainty of estimate_seconds."""
+        return math.sqrt(self.batch.statistic.cost.variance) * self._get_weight()
+
+    def _get_weight(self) -> float:
+        batch = self.batch
         share = len(self.part_indexes) / batch.part_count if batch.part_count else 0.0
-        seconds = (cost.seconds + math.sqrt(cost.variance) / 2) * weigh_runs(batch.run_count)
-        return seconds * (share or 1 / self.round_count)
+        return weigh_runs(batch.run_count) * (share or 1 / self.round_count)
 
     def get_patient_seconds(self) -> float:
         """Return the most by which one patient changes any one of its parts, or their sum."""
@@ -148,7 +156,7 @@ def _assign_parts(
     again for a second, which would lengthen the round by far more than patient_seconds.
     """
     loads: dict[int, float] = {index: 0.0 for item in requests for index in item.worker_indexes}
-    shifts, costs = loads.copy(), loads.copy()
+    shifts, variances, costs = loads.copy(), loads.copy(), loads.copy()
     used_indexes: dict[Statistic, set[int]] = {}
     assigned: list[list[int]] = [[] for _ in requests]
     for index in sorted(range(len(requests)), key=lambda i: -durations[i] / counts[i]):
@@ -159,15 +167,21 @@ def _assign_parts(
         assert len(assigned[index]) == counts[index], "a statistic has more parts than workers"
         used.update(assigned[index])
         for worker in assigned[index]:
-            loads[worker] += durations[index] / counts[index] + PART_OVERHEAD_SECONDS
+            loads[worker] += request.estimate_seconds() / counts[index] + PART_OVERHEAD_SECONDS
+            variances[worker] += (request.get_deviation_seconds() / counts[index]) ** 2
             shifts[worker] += request.get_patient_seconds()
-            costs[worker] = loads[worker] + delay_ratio * shifts[worker]
-    return _Assignment(assigned, max(loads.values()), max(shifts.values()))
+            costs[worker] += durations[index] / counts[index] + PART_OVERHEAD_SECONDS
+            costs[worker] += delay_ratio * request.get_patient_seconds()
+    load_seconds = max(loads[i] + _DEVIATION_COUNT * math.sqrt(variances[i]) for i in loads)
+    return _Assignment(assigned, load_seconds, max(shifts.values()))
 
 
 def _choose_assignment(requests: Sequence[ScanRequest], run_count: int) -> _Assignment:
     """More parts balance the workers, and fewer need less noise. Return the fastest of a few."""
-    durations = [item.estimate_seconds() for item in requests]
+    durations = [
+        item.estimate_seconds() + _DEVIATION_COUNT * item.get_deviation_seconds()
+        for item in requests
+    ]
     worker_count = max(len(item.worker_indexes) for item in requests)
     mean_seconds = sum(durations) / worker_count
     shift = max(item.get_patient_seconds() for item in requests)
@@ -248,7 +262,9 @@ def _build_task(
     request: ScanRequest, quote: Quote, cpu_noise_scale: float, now: float
 ) -> ComputePartials:
     batch = request.batch
-    max_cpu_seconds = _CPU_LIMIT_SECONDS + _CPU_LIMIT_FACTOR * request.estimate_seconds()
+    max_cpu_seconds = _CPU_LIMIT_SECONDS + _CPU_LIMIT_FACTOR * (
+        request.estimate_seconds() + request.get_deviation_seconds()
+    )
     max_scale = cpu_noise_scale * LEVEL_FACTOR ** (len(quote.list_thresholds()) - 1)
     max_cpu_seconds += quote.min_seconds + _CPU_LIMIT_SCALE_COUNT * max_scale
     timeout_seconds = max(work.deadline for work in batch.works) - now

@@ -3,7 +3,6 @@
 import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -151,11 +150,6 @@ class Replica:
         return [index for index in self.list_workers(min_memory_bytes) if index not in busy]
 
 
-class _Entry(NamedTuple):
-    virtual_start_time: float
-    batch: Batch
-
-
 class RunQueue:
     """A researcher's clock is the time at which her share of the workers would finish her scans."""
 
@@ -192,14 +186,18 @@ class RunQueue:
 
     def order_batches(self) -> list[Batch]:
         """Return the queue by virtual start time, so that a backlog delays only its researcher."""
-        clocks, entries = self._virtual_clocks.copy(), []
+        clocks, start_times = self._virtual_clocks.copy(), {}
         share = _FAIR_SHARE * self.count_workers()
+        first_times: dict[Statistic, float] = {}
         for batch in sorted(self.batches, key=lambda item: item.queue_time):
             researcher = batch.works[0].researcher
             start_time = max(batch.queue_time, clocks.get(researcher, -math.inf))
             clocks[researcher] = start_time + batch.estimate_seconds() / share
-            entries.append(_Entry(start_time, batch))
-        return [entry.batch for entry in sorted(entries, key=lambda item: item.virtual_start_time)]
+            if start_time <= self.now and not batch.part_count:
+                # A run whose turn has come moves up to the first of its statistic, to share a scan.
+                start_time = min(first_times.setdefault(batch.statistic, start_time), start_time)
+            start_times[batch] = start_time
+        return sorted(start_times, key=start_times.__getitem__)
 
     def charge_researchers(self, started: Round) -> None:
         """Divide the time for which a round holds its node among its runs, by their estimates."""

@@ -114,7 +114,9 @@ class RoundSelector:
                 del self._queue.batches[batch]
                 self._queue.release_works([work], [error])
                 return False
-        if not (group and work.parameters in group.runs) and not self._extend_round(request):
+        if not (group and work.parameters in group.runs) and not self._extend_round(
+            request, len(group.runs) if group else 0
+        ):
             return False
         group = self._groups.setdefault(batch.statistic, group or _Group(request))
         if is_open:
@@ -127,11 +129,18 @@ class RoundSelector:
         max_run_count = group.request.batch.statistic.limits.max_run_count
         return group.run_count < max_run_count * group.count_max_batches()
 
-    def _extend_round(self, request: ScanRequest) -> bool:
-        """Count one more of request into the round's duration, unless that gets too long."""
+    def _extend_round(self, request: ScanRequest, earlier_count: int) -> bool:
+        """Count one more of request into the round's duration, unless that gets too long.
+
+        earlier_count distinct runs of its statistic are in the round already.
+        """
         batch, first = request.batch, self._first or request
         run_count = self._run_count + batch.run_count
-        cpu_seconds = self._cpu_seconds + request.estimate_seconds() + PART_OVERHEAD_SECONDS
+        # A statistic has up to one batch on each worker before its runs share scans.
+        shared_count = earlier_count // self._worker_count
+        share = weigh_runs(shared_count + 1) - weigh_runs(shared_count)
+        cpu_seconds = self._cpu_seconds + request.estimate_seconds() * share
+        cpu_seconds += PART_OVERHEAD_SECONDS * (not shared_count)
         patient_seconds = self._patient_seconds + request.get_patient_seconds()
         sensitivity_seconds = (
             patient_seconds / run_count * math.ceil(run_count / self._worker_count)
