@@ -137,6 +137,17 @@ def bound_mean(mean: Noised, deviation: Noised, total: Noised, z: float) -> Inte
     return Interval(mean.value, mean.value - margin, mean.value + margin)
 
 
+def bound_deviation(variance: Noised, sampling_unit: float, z: float) -> Interval:
+    """Return the root of `variance`, an estimate whose sampling variance is sampling_unit times it.
+
+    The estimate is that of a variance of at least 0, even if noise hides it.
+    """
+    value = max(variance.value, 0)
+    center = value + z**2 * sampling_unit / 2
+    margin = math.sqrt(center**2 - value**2 + z**2 * variance.variance)
+    return Interval(*(math.sqrt(max(x, 0)) for x in (value, center - margin, center + margin)))
+
+
 def subtract_intervals(first: Interval, second: Interval) -> Interval:
     """Return the difference of two independent quantities, by Newcombe's method."""
     if math.isnan(estimate := first.estimate - second.estimate):
@@ -161,6 +172,25 @@ def divide_intervals(first: Interval, second: Interval) -> Interval:
         return _divide(constant, product + math.sqrt(max(product**2 - constant * square, 0)))
 
     limits = find_lower_limit(first, second), _divide(1, find_lower_limit(second, first))
+    return Interval(_divide(first.estimate, second.estimate), *limits)
+
+
+def divide_signed_interval(first: Interval, second: Interval) -> Interval:
+    """Return divide_intervals for a `first` of any sign. It is unbounded if `second` can be 0."""
+
+    def negate_interval(item: Interval) -> Interval:
+        return Interval(-item.estimate, -item.high, -item.low)
+
+    def find_upper_limit(top: Interval) -> float:
+        if top.high <= 0:
+            return -divide_intervals(negate_interval(top), second).low
+        if not (second.low > 0 and top.high < math.inf):
+            return math.inf
+        product, constant = top.estimate * second.estimate, top.high * (2 * top.estimate - top.high)
+        square = second.low * (2 * second.estimate - second.low)
+        return (product + math.sqrt(max(product**2 - constant * square, 0))) / square
+
+    limits = -find_upper_limit(negate_interval(first)), find_upper_limit(first)
     return Interval(_divide(first.estimate, second.estimate), *limits)
 
 

@@ -98,8 +98,10 @@ def trace_measures(
 
 
 def list_measures(release: ReleaseSpec, name: str) -> list[ScannedMeasure]:
-    """Return the measures whose values the result's column `name` has."""
-    return [item for item in trace_measures(release, get_source(release, name)) if item]
+    """Return the measures whose values the result's column `name` has, or their square roots."""
+    source = get_source(release, name)
+    items = (item for is_root in (False, True) for item in trace_measures(release, source, is_root))
+    return [item for item in items if item]
 
 
 def trace_scanned_names(release: ReleaseSpec, *sources: Expression | None) -> set[tuple[int, str]]:

@@ -1,6 +1,7 @@
-"""Reads a mean, its noise and the number of its values from the components of its cell."""
+"""Reads a mean, a variance, their noise and the number of their values from a cell."""
 
 import math
+from typing import NamedTuple
 
 from riverbend.inference.cells import Cell, Noised, NoisedTable, check_columns
 from riverbend.inference.estimates import Z_95
@@ -70,3 +71,38 @@ def read_mean(cell: Cell, mean: str, deviation: str) -> tuple[Noised, Noised, No
     _, high = cell.intervals.get(deviation) or (0, spread)
     spread = max(spread, math.sqrt(max(high**2 - spread**2, 0) / Z_95))
     return Noised(value, variance * unit**2), Noised(spread, 0), count
+
+
+class Variance(NamedTuple):
+    """A variance that noise may have made negative, and a bound on its sampling variance.
+
+    That is sampling_unit times the true variance. It holds for any values within their bounds.
+    """
+
+    estimate: Noised
+    sampling_unit: float
+
+
+def read_variance(cell: Cell, deviation: str) -> Variance | None:
+    """Return the square of the STDDEV column `deviation`, or None if noise hides its count."""
+    if (origin := cell.origins.get(deviation)) is None or cell.row[deviation] is None:
+        return None
+    count, centered_sum, centered_square = _read_components(origin)
+    component = origin.table.components[origin.measure.component_indexes[2]]
+    width, divisor = component.upper - component.lower, component.divisor
+    # All of these are in half units of the values, as Component defines them.
+    mean, square = centered_sum.value / count.value, centered_square.value / count.value * divisor
+    mean = min(max(mean, -width), width)
+    value = square + width**2 // divisor // 2 * divisor - mean**2
+    noise = divisor**2 * centered_square.variance + 4 * mean**2 * centered_sum.variance
+    noise += (square - 2 * mean**2) ** 2 * count.variance
+    noise = noise / count.value**2 + (divisor / Z_95) ** 2 * (divisor > 1)
+    # The noise of the mean adds its variance to the mean's square, and varies that by itself too.
+    mean_noise = (centered_sum.variance + mean**2 * count.variance) / count.value**2
+    value, noise = value + mean_noise, noise + 2 * mean_noise**2
+    noise += max(value, 0) * (4 * component.rounding_margin / Z_95) ** 2
+    if origin.measure.function == "var_samp":
+        value *= count.value / max(count.value - 1, 1)
+    unit = (10.0**-component.scale / 2) ** 2
+    sampling_unit = (width + abs(mean)) ** 2 / count.value * unit
+    return Variance(Noised(value * unit, noise * unit**2), sampling_unit)
