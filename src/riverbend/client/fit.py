@@ -13,7 +13,7 @@ from riverbend.client.result import (
 )
 from riverbend.client.retries import list_missed_datasets
 from riverbend.inference.coefficients import exponentiate_coefficients, tabulate_coefficients
-from riverbend.inference.regression import ModelEstimate, estimate_model
+from riverbend.inference.regression import ModelEstimate, estimate_cohort_size, estimate_model, find_early_failure
 from riverbend.inference.rounds import Round, build_round, list_noise_variances
 from riverbend.model.design import FIT_ID, build_design
 from riverbend.model.epsilon import parse_epsilon, to_decimal
@@ -27,7 +27,7 @@ if TYPE_CHECKING:
     from matplotlib.figure import Figure
 
 
-_OBJECT_NAMES = ("request", "table", "effects", "_charge_notices", "_lacks_retry")
+_OBJECT_NAMES = ("request", "table", "effects", "_charge_notices", "_lacks_retry", "_stop_reason")
 
 
 class _RoundResult(NamedTuple):
@@ -82,6 +82,16 @@ def list_common_contributors(results: Sequence[Result]) -> list[str]:
     return [name for name in owners if all(name in item for item in partials)]
 
 
+def find_stop_reason(results: Sequence[Result]) -> str | None:
+    """Return why no round follows results, if they are the first round and show too few events."""
+    request, owner_count = results[0].request, len(list_common_contributors(results))
+    design = build_design(statistic := request.draft.statistic)
+    if len(_group_rounds(results)) > 1 or design.model.round_count == 1 or not owner_count:
+        return None
+    size = estimate_cohort_size(statistic, request.release, request.draft.epsilon, owner_count)
+    return find_early_failure(design, read_rounds(results)[0], size)
+
+
 class Fit:
     """A regression over the hospitals that contributed to every one of its rounds.
 
@@ -120,7 +130,10 @@ class Fit:
             dict.fromkeys(text for r in last_results for text in r.cutoff_notices)
         )
         self._lacks_retry = len(last_results) == 1 and bool(list_missed_datasets(last))
-        if not (self.contributors or self._lacks_retry):
+        self._stop_reason = None if self._lacks_retry else find_stop_reason(results)
+        if self._stop_reason:
+            estimate = ModelEstimate({}, self._stop_reason)
+        elif not (self.contributors or self._lacks_retry):
             estimate = ModelEstimate({}, f"no hospital contributed to round {len(rounds)}")
         elif not self.contributors or len(rounds) < design.model.round_count:
             failure = (
@@ -155,7 +168,8 @@ class Fit:
     def is_finished(self) -> bool:
         """Whether no further round or retry can follow."""
         round_count = build_design(self.request.draft.statistic).model.round_count
-        return not self._lacks_retry and (not self.contributors or len(self.run_ids) == round_count)
+        has_ended = bool(self._stop_reason) or not self.contributors
+        return not self._lacks_retry and (has_ended or len(self.run_ids) == round_count)
 
     def to_dict(self) -> dict[str, object]:
         """Return the attributes that are plain values, and the notices."""

@@ -103,7 +103,7 @@ class FittingClient(ResearcherClient):
         _is_id_new is the second value of choose_fit_id. Without _is_delivered, the caller calls
         mark_fit_delivered after its output, and until then a call with equal arguments joins it.
         """
-        from riverbend.client.fit import Fit, list_common_contributors
+        from riverbend.client.fit import Fit, find_stop_reason, list_common_contributors
 
         question = await self._build_question(request_id, parameters, datasets)
         if fit_id is None:
@@ -128,6 +128,9 @@ class FittingClient(ResearcherClient):
                         parameters=question.parameters | values, datasets=names
                     )
                     if not (found := None if _is_id_new else await self._resume_round(step)):
+                        # A fit that release 0.5 has continued is still read in full.
+                        if results and await asyncio.to_thread(find_stop_reason, results):
+                            break
                         arguments = step, deadline_seconds, results, _is_id_new
                         found = await self._start_round(*arguments, reservation)
                     run = found
@@ -299,8 +302,12 @@ class FittingClient(ResearcherClient):
         if row.state == "failed":
             may_retry = is_open or round_number < question.round_count
             return may_retry and await self._lacks_retry(await self.wait_for_result(row.id))
-        if round_number < question.round_count or row.state not in FINAL_RUN_STATES:
+        if row.state not in FINAL_RUN_STATES:
             return True
+        if round_number < question.round_count:
+            # Only a first round that shows too few events ends a fit early.
+            is_read = round_number == 1 and self._has_read(row.id) and not is_open
+            return not (is_read and (await self.get_fit(row.id)).is_finished)
         if self._has_read(row.id) and not is_open:
             return False
         status = await self.call_hub(GetRunStatus(row.id, omits_partials=True))

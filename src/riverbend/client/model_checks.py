@@ -109,11 +109,8 @@ def estimate_needed_size(draft: RequestDraft, release: ReleaseSpec) -> CohortSiz
     if not draft.statistic.model:
         return None
     from riverbend.inference.regression import estimate_cohort_size
-    from riverbend.inference.rounds import list_noise_variances
 
-    epsilons = split_epsilon(draft.statistic, draft.epsilon)
-    variances = [list_noise_variances(release, item, len(draft.datasets)) for item in epsilons]
-    return estimate_cohort_size(build_design(draft.statistic), variances)
+    return estimate_cohort_size(draft.statistic, release, draft.epsilon, len(draft.datasets))
 
 
 def dry_run_model(

@@ -109,6 +109,7 @@ def format_revised_request(draft: RequestDraft) -> str:
             "family": model.family,
             "formula": model.formula,
             "rounds": model.round_count,
+            **({"stop_early": False} if model.runs_all_rounds else {}),
         }
     if analysis := statistic.analysis:
         fields[analysis.section] = analysis.get_entries()

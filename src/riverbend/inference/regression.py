@@ -11,7 +11,7 @@ from riverbend.inference.estimates import Z_95
 from riverbend.inference.levels import list_levels
 from riverbend.inference.newton import compute_max_variance, compute_shrunk_step, correct_step
 from riverbend.inference.periods import Array
-from riverbend.inference.rounds import PooledRounds, Round
+from riverbend.inference.rounds import PooledRounds, Round, list_noise_variances
 from riverbend.inference.variances import (
     MAX_INFORMATION_ERROR,
     compute_fieller_factors,
@@ -19,7 +19,9 @@ from riverbend.inference.variances import (
     estimate_sampling_covariance,
     share_factors,
 )
-from riverbend.model.design import TERM_UNITS, CohortSize, CountKind, Design, Sum
+from riverbend.model.design import TERM_UNITS, CohortSize, CountKind, Design, Sum, build_design, split_epsilon
+from riverbend.model.release import ReleaseSpec
+from riverbend.model.statistic import Statistic
 
 INTERCEPT = "intercept"
 # A fit has converged only if the curvature that its last step met moved each coefficient by at most
@@ -42,6 +44,9 @@ _MIN_TOTAL_DEVIATIONS = 8
 # The variance of a feature for which a cohort is sized: that of a level that 5% have, or of values
 # that deviate by about a fifth of their bounds.
 _ASSUMED_VARIANCE = 0.19
+# A fit stops if its first round estimates less than this share of the stated minimum, and also this
+# many deviations less than that minimum. Cohorts of a third of it often give a useful estimate.
+_STOP_SHARE, _STOP_DEVIATIONS = 0.2, 2.5
 
 
 class NoisedCount(NamedTuple):
@@ -214,8 +219,31 @@ def _build_unit_transform(design: Design) -> tuple[list[str], Array, Array]:
     return terms[start:], transform[start:], offsets[start:]
 
 
-def estimate_cohort_size(design: Design, noise_variances: Sequence[Sequence[float]]) -> CohortSize:
-    """Return the size for the variances of the released integers' totals, by round."""
+def find_early_failure(design: Design, first_round: Round, size: CohortSize) -> str | None:
+    """Return why a fit that needs `size` should not pay for its later rounds, if it should not."""
+    index = design.sums.index(Sum("information"))
+    score, information = first_round.sums[[0, index]]
+    # The first round predicts the same for everybody. A logistic model's information is n / 4.
+    count, factors = {
+        "linear": (information, (0, 1)),
+        "logistic": (2 * information - abs(score), (1, 4)),
+    }.get(design.model.family, (information + score, (1, 1)))
+    high = max(count, 0) + _STOP_DEVIATIONS * math.sqrt(first_round.variances[[0, index]] @ factors)
+    if design.model.runs_all_rounds or count >= _STOP_SHARE * size.minimum or high >= size.minimum:
+        return None
+    return (
+        f"the first round shows at most {math.ceil(high):,} {size.unit}, and this epsilon needs "
+        f"about {size.minimum:,}, so the other rounds were not run or charged; use a larger cohort "
+        "or epsilon, or set stop_early = false in [model]"
+    )
+
+
+def estimate_cohort_size(
+    statistic: Statistic, release: ReleaseSpec, epsilon: int, hospital_count: int
+) -> CohortSize:
+    """Return the size that a whole fit at epsilon needs."""
+    design, epsilons = build_design(statistic), split_epsilon(statistic, epsilon)
+    noise_variances = [list_noise_variances(release, item, hospital_count) for item in epsilons]
     # The first two of several rounds are too far from the estimate to count.
     precisions = 1 / np.array(noise_variances[2:] or noise_variances)
     variances = 1 / precisions.sum(0) / TERM_UNITS**2

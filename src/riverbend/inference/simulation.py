@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from riverbend.inference.newton import plan_round
-from riverbend.inference.regression import ModelEstimate, estimate_model
+from riverbend.inference.regression import ModelEstimate, estimate_cohort_size, estimate_model, find_early_failure
 from riverbend.inference.rounds import Round, build_round, list_noise_variances
 from riverbend.model.design import build_design, split_epsilon
 from riverbend.model.release import ReleaseSpec
@@ -27,7 +27,10 @@ def simulate_fit(
     """Return a fit's estimate. compute_totals gives all hospitals' exact values for a round."""
     design, zeros = build_design(statistic), [0] * release.value_count
     rounds: list[Round] = []
+    size = estimate_cohort_size(statistic, release, epsilon, hospital_count)
     for units in split_epsilon(statistic, epsilon):
+        if len(rounds) == 1 and (failure := find_early_failure(design, rounds[0], size)):
+            return ModelEstimate({}, failure)
         parameters = plan_round(design, rounds)
         keys = (generate_bytes(KEY_BYTES) for _ in range(hospital_count))
         noise = np.sum([add_noise(release, zeros, units, key) for key in keys], 0, float)

@@ -32,6 +32,8 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     binary_columns: tuple[str, ...] = ()
     # Set if the compiler infers that a Cox model's times are whole numbers. Unset is not encoded.
     has_whole_times: bool | msgspec.UnsetType = msgspec.UNSET
+    # Set if the file has stop_early = false. Otherwise far too few events end a fit after round 1.
+    runs_all_rounds: bool | msgspec.UnsetType = msgspec.UNSET
 
 
 class Formula(NamedTuple):

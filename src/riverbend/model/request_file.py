@@ -271,7 +271,7 @@ def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
 
 def _parse_model(value: object) -> Model:
     table = _parse_table(value, "model")
-    _check_keys(table, "model", ["family", "formula"], ["rounds"])
+    _check_keys(table, "model", ["family", "formula"], ["rounds", "stop_early"])
     name = _parse_string(table["family"], "model.family").lower()
     if (family := next((item for item in FAMILIES if item == name), None)) is None:
         raise InvalidRequestError(
@@ -279,7 +279,8 @@ def _parse_model(value: object) -> Model:
         )
     rounds = table.get("rounds", 1 if family == "linear" else DEFAULT_ROUND_COUNT)
     formula = " ".join(_parse_string(table["formula"], "model.formula").split())
-    return Model(family=family, formula=formula, round_count=parse_integer(rounds, "model.rounds"))
+    stops_early = parse_boolean(table.get("stop_early", True), "model.stop_early")
+    return Model(family=family, formula=formula, round_count=parse_integer(rounds, "model.rounds"), runs_all_rounds=not stops_early or UNSET)
 
 
 def _parse_analysis(request: Mapping[str, object]) -> Analysis | UnsetType:
