@@ -153,6 +153,7 @@ def test_attrition_never_rises():
         rows = inference.build_attrition(result, ["a", "b", "c"]).rows
         assert rows[0]["estimate"] >= rows[1]["estimate"] > 450 > rows[2]["estimate"] >= 0
         assert rows[1]["removed"] == rows[0]["estimate"] - rows[1]["estimate"]
+        assert 450 < rows[2]["removed_low"] <= rows[2]["removed"] <= rows[2]["removed_high"] < 550
     with pytest.raises(InvalidRequestError, match="subset"):
         inference.build_attrition(result, ["c", "a"])
     step = "SELECT '{}' AS name, count(DISTINCT patient_id) AS n FROM visits WHERE age >= {}"

@@ -286,7 +286,8 @@ def test_intervals_cover_the_population(read_frame, family):
 )
 def test_unconverged_fit_has_no_estimate(snapshot, column, epsilon, message):
     sql = f"SELECT *, {column} AS extra FROM ({COHORT_SQL})"
-    statistic, plan = compile_model("logistic", "admitted ~ age + female + extra", sql)
+    formula = "admitted ~ age + female + extra"
+    statistic, plan = compile_model("logistic", formula, sql, model={"stop_early": False})
     for seed in range(5):
         estimate = run_fit(statistic, plan, bind_engine(plan, snapshot), epsilon, seed=seed)
         assert message in estimate.failure and not estimate.coefficients.size

@@ -41,7 +41,7 @@ from riverbend.cli.request_views import (
     print_request,
     print_request_state,
 )
-from riverbend.cli.sql_warnings import print_estimator_warnings, print_sql_warnings
+from riverbend.cli.sql_warnings import print_author_warnings, print_sql_warnings
 from riverbend.client.affordability import get_utc_date
 from riverbend.client.decisions import describe_outage
 from riverbend.client.models import Request, RequestSummary
@@ -131,7 +131,7 @@ def _submit_and_print(
         with show_progress("Submitting the request"):
             request = submit(client)
         print_sql_warnings(client, request)
-        print_estimator_warnings(request)
+        print_author_warnings(client, request)
     print_request_state(request, output_format)
     if output_format == "table":
         print_collaborator_note(request)

@@ -25,9 +25,15 @@ def print_sql_warnings(
     return bool(warnings)
 
 
-def print_estimator_warnings(request: "Request") -> None:
-    """Print why the estimators would refuse the results of request."""
+def print_author_warnings(client: "Client", request: "Request") -> None:
+    """Print why estimators would refuse the results of request, and what synthetic rows show."""
     from riverbend.client.estimator_checks import list_estimator_warnings
+    from riverbend.client.synthetic_checks import list_synthetic_warnings
 
-    for warning in list_estimator_warnings(request.document.release):
+    document = request.document
+    warnings = list_estimator_warnings(document.release)
+    with show_progress("Trying the SQL on synthetic rows"):
+        for dataset in client.list_datasets(request.datasets[:1]):
+            warnings += list_synthetic_warnings(document.draft.statistic, dataset.schema)
+    for warning in warnings:
         print_note(f"Warning: {warning}")

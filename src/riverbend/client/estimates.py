@@ -2,10 +2,8 @@
 
 import functools
 import os
-import tempfile
 from collections.abc import Mapping, Sequence
 from decimal import Decimal
-from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
 
 import msgspec
@@ -202,6 +200,7 @@ def check_draft(
 ) -> RequestCheck:
     """Return the cost and expected error of draft, or raise InvalidRequestError."""
     from riverbend.client.estimator_checks import list_estimator_notes, list_estimator_warnings
+    from riverbend.client.synthetic_checks import list_synthetic_warnings
     from riverbend.query.compiler import compile_statistic
 
     draft = model_checks.complete_draft(draft, schema)
@@ -211,6 +210,7 @@ def check_draft(
     release, review = plan.release, review_statistic(plan, schema, draft.statistic)
     review = add_other_warnings(review, draft.statistic, schema, schemas_by_dataset or {})
     warnings = [*review.warnings, *list_estimator_warnings(release)]
+    warnings += list_synthetic_warnings(draft.statistic, schema)
     if has_expired(draft):
         warnings.append(f"expires_on is {draft.expires_on}, which has passed, so it can never run.")
     return RequestCheck(
@@ -243,12 +243,11 @@ def dry_run_draft(
 ) -> DryRun:
     """Run draft on row_count synthetic rows. An omitted parameter takes its first value."""
     from riverbend.client.estimator_checks import LocalResult
+    from riverbend.client.synthetic_checks import open_synthetic_snapshot
     from riverbend.engine.executor import prepare_statistic
-    from riverbend.engine.synthetic import create_synthetic_snapshot
     from riverbend.privacy.noise import add_noise
     from riverbend.privacy.sampler import KEY_BYTES
     from riverbend.query.compiler import compile_statistic
-    from riverbend.storage.snapshot import open_snapshot
 
     check_count(row_count, "row_count", MAX_DRY_RUN_ROWS)
     draft = model_checks.complete_draft(draft, schema)
@@ -258,9 +257,7 @@ def dry_run_draft(
     create_dry_run = functools.partial(
         DryRun, row_count=row_count, dataset_count=len(draft.datasets), parameters=encoded
     )
-    with tempfile.TemporaryDirectory(prefix="riverbend-dry-run-") as directory:
-        snapshot_id = create_synthetic_snapshot(schema, row_count, 0, Path(directory))
-        snapshot = open_snapshot(Path(directory, snapshot_id))
+    with open_synthetic_snapshot(schema, row_count) as snapshot:
         prepared = prepare_statistic(plan, snapshot)
         if draft.statistic.model:
             fit = model_checks.dry_run_model(draft, prepared, encoded)

@@ -13,7 +13,12 @@ from riverbend.client.result import (
 )
 from riverbend.client.retries import list_missed_datasets
 from riverbend.inference.coefficients import exponentiate_coefficients, tabulate_coefficients
-from riverbend.inference.regression import ModelEstimate, estimate_cohort_size, estimate_model, find_early_failure
+from riverbend.inference.regression import (
+    ModelEstimate,
+    estimate_cohort_size,
+    estimate_model,
+    find_early_failure,
+)
 from riverbend.inference.rounds import Round, build_round, list_noise_variances
 from riverbend.model.design import FIT_ID, build_design
 from riverbend.model.epsilon import parse_epsilon, to_decimal

@@ -13,7 +13,6 @@ from riverbend.model.design import (
     LAST_PERIOD,
     CohortSize,
     build_design,
-    split_epsilon,
 )
 from riverbend.model.release import ReleaseSpec
 from riverbend.model.request_file import RequestDraft

@@ -16,6 +16,7 @@ from riverbend.engine.synthetic import create_synthetic_snapshot
 from riverbend.model.analyses import Survival
 from riverbend.model.expressions import decode_value
 from riverbend.model.release import CellTable, Key
+from riverbend.model.scalars import format_scalar, parse_scalar
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import (
     KeyDomain,
@@ -26,11 +27,9 @@ from riverbend.model.statistic import (
     get_first_parameters,
     round_down_to_step,
 )
-from riverbend.model.scalars import format_scalar, parse_scalar
 from riverbend.query.analyses import format_follow_up
 from riverbend.query.compiler import bind_patient_rows, compile_statistic
 from riverbend.query.patient_rows import COHORT
-from riverbend.query.plan import Plan
 from riverbend.query.syntax.parsing import parse_sql
 from riverbend.storage.snapshot import Snapshot, open_snapshot
 from riverbend.system.errors import InvalidRequestError
@@ -59,7 +58,7 @@ def open_synthetic_snapshot(schema: Schema, row_count: int = _ROW_COUNT) -> Iter
         yield open_snapshot(Path(directory, snapshot_id))
 
 
-def list_synthetic_warnings(statistic: Statistic, plan: Plan, schema: Schema) -> list[str]:
+def list_synthetic_warnings(statistic: Statistic, schema: Schema) -> list[str]:
     """Return what matches no synthetic row, and the doubts about a declared life table."""
     has_text = "'" in statistic.sql or any(key.type == "text" for key in statistic.keys.values())
     if statistic.model or not (has_text or statistic.analysis):
@@ -70,7 +69,7 @@ def list_synthetic_warnings(statistic: Statistic, plan: Plan, schema: Schema) ->
             warnings += _check_selection(statistic, statistic.analysis, snapshot)
         else:
             warnings = []
-        return _list_unmatched_warnings(statistic, plan, snapshot) + warnings
+        return _list_unmatched_warnings(statistic, snapshot) + warnings
 
 
 def refuse_later_selection(statistic: Statistic, schema: Schema) -> None:
@@ -95,10 +94,11 @@ def _list_parameter_values(statistic: Statistic) -> list[dict[str, ParameterValu
     return [decode_parameters(domains, item) for item in choices]
 
 
-def _list_unmatched_warnings(statistic: Statistic, plan: Plan, snapshot: Snapshot) -> list[str]:
+def _list_unmatched_warnings(statistic: Statistic, snapshot: Snapshot) -> list[str]:
     if any(item.type == "text" and not item.values for item in statistic.parameters.values()):
         # The run's text decides what matches, and has its own check.
         return []
+    plan = compile_statistic(statistic, snapshot.schema)
     prepared, start, subjects = prepare_statistic(plan, snapshot), 0, []
     has_match = np.any([prepared.execute(item) for item in _list_parameter_values(statistic)], 0)
     for table in plan.release.aggregate_tables:
@@ -136,7 +136,9 @@ def _list_unmatched_parts(
         values = [v for v, flag in zip(key.values, is_matched, strict=True) if not flag]
         values = [value for value in values if value is not None]
         # A flag or label that is computed from a misspelled text has only one value.
-        if values and (key.name.lower() in declared_names or is_matched.sum() == 1):
+        if key.values == (0,):
+            yield f"any value but 0 of the key {quote_value(key.name)}"
+        elif values and (key.name.lower() in declared_names or is_matched.sum() == 1):
             yield f"{_format_values(key, values)} of the key {quote_value(key.name)}"
 
 
@@ -152,12 +154,16 @@ def _count_patients(
     select_sql: str,
     parameter_values: Sequence[Mapping[str, ParameterValue]],
     earlier_ctes: Sequence[str] = (),
-) -> NDArray[np.int64]:
+) -> NDArray[np.int64] | None:
     """Return, for each of parameter_values, the cells of select_sql, which reads COHORT."""
     cohort = parse_sql(statistic.sql).sql("duckdb", comments=False)
     sql = f"WITH {', '.join([*earlier_ctes, f'{COHORT} AS ({cohort})'])} {select_sql}"
     statistic = replace(statistic, sql=sql, max_rows_per_patient=1, analysis=UNSET)
-    plan = compile_statistic(statistic, snapshot.schema)
+    try:
+        plan = compile_statistic(statistic, snapshot.schema)
+    except InvalidRequestError:
+        # The added SQL passes a limit of the compiler, which is no mistake of the request.
+        return None
     prepared, size = prepare_statistic(plan, snapshot), plan.release.tables[0].value_count
     return np.array([prepared.execute(values)[:size] for values in parameter_values])
 
@@ -172,11 +178,14 @@ def _list_follow_up_warnings(
     has_no_end += " AND _competing_event IS NULL" if survival.competing_event else ""
     outcome = f"""CASE WHEN {has_event} AND _event > _end THEN 1 WHEN {has_event} THEN 2
         WHEN {has_no_end} THEN 3 ELSE 0 END"""
-    sql = f", {format_follow_up(survival)} SELECT {outcome} AS k, count(*) FROM _follow_up GROUP BY k"
+    sql = (
+        f", {format_follow_up(survival)} SELECT {outcome} AS k, count(*) FROM _follow_up GROUP BY k"
+    )
     keys = {"k": KeyDomain(type="int", minimum="0", maximum="3")}
     arguments = snapshot, sql, _list_parameter_values(statistic)
-    counts = _count_patients(replace(statistic, keys=keys), *arguments).sum(0)
-    _, late_count, event_count, no_end_count = counts.tolist()
+    if (counts := _count_patients(replace(statistic, keys=keys), *arguments)) is None:
+        return []
+    _, late_count, event_count, no_end_count = counts.sum(0).tolist()
     warnings = []
     if late_count > _MIN_LATE_EVENT_SHARE * (late_count + event_count):
         warnings.append(
@@ -215,20 +224,31 @@ def _check_selection(statistic: Statistic, survival: Survival, snapshot: Snapsho
         for _, column in tables
         for days in (column.minimum, column.maximum)
     }
-    days = [datetime.date(year, 6, 30) for year in range(max(min(years), 1990), min(max(years), 2040) + 1)]
+    days = [
+        datetime.date(year, 6, 30)
+        for year in range(max(min(years), 1990), min(max(years), 2040) + 1)
+    ]
     if not days:
         return []
     domain = ParameterDomain(type="date", minimum=str(days[0]), maximum=str(days[-1]))
     extended = replace(statistic, parameters=statistic.parameters | {_LAST_DAY: domain})
-    values = [item | {_LAST_DAY: day} for item in _list_parameter_values(statistic)[:2] for day in days]
+    values = [
+        item | {_LAST_DAY: day} for item in _list_parameter_values(statistic)[:2] for day in days
+    ]
     keys = "".join(f'"{name}", ' for name in survival.by)
-    has_started = " AND ".join(f'"{name}" <= ${_LAST_DAY}' for name in (survival.start, survival.entry) if name)
+    has_started = " AND ".join(
+        f'"{name}" <= ${_LAST_DAY}' for name in (survival.start, survival.entry) if name
+    )
     sql = f"SELECT {keys}count(*) FROM {COHORT} WHERE {has_started}{' GROUP BY ALL' * bool(keys)}"
     earlier_rows = [
         f'"{table.table}" AS (SELECT * FROM "{table.table}" WHERE "{column.name}" <= ${_LAST_DAY})'
         for table, column in tables
     ]
-    full, earlier = (_count_patients(extended, snapshot, sql, values, ctes) for ctes in ((), earlier_rows))
+    full, earlier = (
+        _count_patients(extended, snapshot, sql, values, ctes) for ctes in ((), earlier_rows)
+    )
+    if full is None or earlier is None:
+        return []
     sizes = np.maximum(full.sum(1), earlier.sum(1))
     sizes = np.where(sizes < _MIN_PATIENT_COUNT, np.inf, sizes)
     if (share := ((earlier - full).sum(1) / sizes).max()) >= _MIN_REFUSED_SHARE:

@@ -19,7 +19,15 @@ from riverbend.inference.variances import (
     estimate_sampling_covariance,
     share_factors,
 )
-from riverbend.model.design import TERM_UNITS, CohortSize, CountKind, Design, Sum, build_design, split_epsilon
+from riverbend.model.design import (
+    TERM_UNITS,
+    CohortSize,
+    CountKind,
+    Design,
+    Sum,
+    build_design,
+    split_epsilon,
+)
 from riverbend.model.release import ReleaseSpec
 from riverbend.model.statistic import Statistic
 
@@ -245,7 +253,7 @@ def estimate_cohort_size(
     design, epsilons = build_design(statistic), split_epsilon(statistic, epsilon)
     noise_variances = [list_noise_variances(release, item, hospital_count) for item in epsilons]
     # The first two of several rounds are too far from the estimate to count.
-    precisions = 1 / np.array(noise_variances[2:] or noise_variances)
+    precisions = 1 / np.maximum(noise_variances[2:] or noise_variances, 1)
     variances = 1 / precisions.sum(0) / TERM_UNITS**2
     family = design.model.family
     scale = design.get_range(design.formula.outcome)[1] if family == "poisson" else 1

@@ -7,7 +7,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from riverbend.inference.newton import plan_round
-from riverbend.inference.regression import ModelEstimate, estimate_cohort_size, estimate_model, find_early_failure
+from riverbend.inference.regression import (
+    ModelEstimate,
+    estimate_cohort_size,
+    estimate_model,
+    find_early_failure,
+)
 from riverbend.inference.rounds import Round, build_round, list_noise_variances
 from riverbend.model.design import build_design, split_epsilon
 from riverbend.model.release import ReleaseSpec

@@ -280,7 +280,12 @@ def _parse_model(value: object) -> Model:
     rounds = table.get("rounds", 1 if family == "linear" else DEFAULT_ROUND_COUNT)
     formula = " ".join(_parse_string(table["formula"], "model.formula").split())
     stops_early = parse_boolean(table.get("stop_early", True), "model.stop_early")
-    return Model(family=family, formula=formula, round_count=parse_integer(rounds, "model.rounds"), runs_all_rounds=not stops_early or UNSET)
+    return Model(
+        family=family,
+        formula=formula,
+        round_count=parse_integer(rounds, "model.rounds"),
+        runs_all_rounds=not stops_early or UNSET,
+    )
 
 
 def _parse_analysis(request: Mapping[str, object]) -> Analysis | UnsetType:
