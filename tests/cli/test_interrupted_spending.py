@@ -31,7 +31,9 @@ PATIENT_SQL = (
 LINEAR = {"sql": PATIENT_SQL, "model": {"family": "linear", "formula": "last_age ~ age"}}
 LOGISTIC = {
     "sql": PATIENT_SQL,
-    "model": {"family": "logistic", "formula": "is_frequent ~ age", "rounds": 4, "stop_early": False},
+    # Tests of charges need every round, also at an epsilon that is too small for the cohort.
+    "model": {"family": "logistic", "formula": "is_frequent ~ age", "rounds": 4}
+    | {"stop_early": False},
 }
 CATALOG = {"sql": "SELECT sex, COUNT(*) AS n FROM visits GROUP BY sex", "catalog": True}
 

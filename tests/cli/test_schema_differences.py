@@ -92,7 +92,9 @@ def test_a_check_warns_if_hospitals_spell_a_column_differently(
     hospitals, researcher, import_columns
 ):
     draft = build_draft(hospitals, "SELECT COUNT(*) FROM visits WHERE code LIKE 'E11.%'")
-    assert not researcher.check_request(draft).warnings
+    # The column has no pattern or examples, so its synthetic texts are arbitrary.
+    (warning,) = researcher.check_request(draft).warnings
+    assert warning.startswith("No synthetic row matches")
     dotless_code = {"code": 'type = "text", pattern = "[A-Z][0-9]{2,3}"'}
     import_columns(1, COLUMNS | THREE_SEXES | dotless_code)
     with pytest.raises(InvalidRequestError, match="hospital-02/visits: code never matches"):
@@ -100,7 +102,7 @@ def test_a_check_warns_if_hospitals_spell_a_column_differently(
     draft = build_draft(
         hospitals, "SELECT COUNT(*) FROM visits WHERE code LIKE ANY ('E11.%', 'I10%')"
     )
-    unmatched, warning = researcher.check_request(draft).warnings
+    unmatched, warning, _ = researcher.check_request(draft).warnings
     assert "hospital-02/visits: code never matches 'E11.%'. Import writes 'E11%'." in unmatched
     assert "hospital-02/visits" in warning and "code has another pattern" in warning
     draft = build_draft(hospitals, "SELECT COUNT(*) FROM visits WHERE sex LIKE 'F%'")

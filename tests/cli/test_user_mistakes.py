@@ -64,7 +64,10 @@ def test_unknown_name_is_not_found(cli, get_profile, user, command):
         ("sex IN ('F', 'male', 'X')", ["sex is never 'X'", "sex is never 'male'"]),
         ("patient_id IN (SELECT patient_id FROM visits WHERE sex <> 'W')", ["sex is never 'W'"]),
         ("diagnosis_code IN ('I10', 'e119')", ["diagnosis_code is never 'e119'. Import writes 'E"]),
-        ("sex = 'F' AND diagnosis_code = 'any' AND upper(visit_type) = 'INPATIENT'", []),
+        (
+            "sex = 'F' AND diagnosis_code = 'any' AND upper(visit_type) = 'INPATIENT'",
+            ["No synthetic row matches"],
+        ),
     ],
 )
 def test_check_warns_of_a_text_that_a_column_never_holds(cluster, condition, expected_prefixes):
@@ -72,7 +75,7 @@ def test_check_warns_of_a_text_that_a_column_never_holds(cluster, condition, exp
         check = rika.check_request(REQUEST | {"sql": f"{REQUEST['sql']} WHERE {condition}"})
     for warning, prefix in zip(check.warnings, expected_prefixes, strict=True):
         assert warning.startswith(prefix)
-    assert ("is never" in check._repr_html_()) == bool(expected_prefixes)
+    assert ("is never" in check._repr_html_()) == ("is never" in "".join(expected_prefixes))
 
 
 def test_arguments_of_the_wrong_type_are_invalid(cluster, request_id):

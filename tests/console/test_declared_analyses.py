@@ -6,7 +6,7 @@ import msgspec
 import pytest
 from playwright.sync_api import expect
 
-from riverbend import inference
+from riverbend import InvalidRequestError, inference
 from tests.cli.conftest import cli  # noqa: F401
 from tests.console.studies import approve_study, run_study, submit_study
 from tests.inference.test_declared_analyses import PATIENTS, RATE, SURVIVAL
@@ -58,3 +58,9 @@ def test_estimates_are_shown_without_further_arguments(cli, cluster, open_consol
     card = page.locator("section.card", has=page.get_by_role("heading", name=title))
     expect(card.locator("svg").first).to_be_visible()
     expect(card.get_by_role("columnheader", name="high", exact=True)).to_be_visible()
+
+
+def test_a_cohort_that_later_rows_select_cannot_be_submitted(cluster):
+    sql = f"{PATIENTS} HAVING year(last_day) <= 2020"
+    with pytest.raises(InvalidRequestError, match="because of rows after first_day"):
+        submit_study(cluster, sql=sql, survival=SURVIVAL)

@@ -11,7 +11,7 @@ import pytest
 
 from riverbend import InvalidRequestError, inference
 from riverbend.aggregator.totals import add_partials
-from riverbend.client.estimates import check_draft
+from riverbend.client.estimates import check_draft, dry_run_draft
 from riverbend.client.estimator_checks import LocalResult
 from riverbend.client.model_checks import complete_draft
 from riverbend.client.request_text import format_revised_request
@@ -192,6 +192,25 @@ def test_rate_has_the_sandwich_variance_of_its_patients(run_exactly, read_frame,
     assert rows["F"]["high"] - rows["F"]["low"] == pytest.approx(2 * 1.96 * deviation, 0.01)
     ratio = inference.estimate_rate_ratio(result, "events", "person_years", "sex").rows[0]
     assert ratio["estimate"] == pytest.approx(rows["M"]["estimate"] / rate)
+
+
+@pytest.mark.parametrize(
+    ("limited", "unlimited"),
+    [
+        ({"bounds": {"stays": [0, 1], "years": [0, 16]}}, {"bounds": {"stays": [0, 999]}}),
+        ({"bounds": {"stays": [0, 999], "years": [0, 2]}}, {"bounds": {"stays": [0, 999]}}),
+        ({"sql": PATIENT_YEARS, "max_rows_per_patient": 2}, {"max_rows_per_patient": 16}),
+    ],
+)
+def test_the_interval_of_a_rate_allows_for_a_detected_cutoff(limited, unlimited):
+    fields = {"rate": RATE | {"events": "stays"}, "epsilon": 10**5} | limited
+    table, expected = (
+        inference.estimate_rate(dry_run_draft(load_draft(**item), SCHEMA))
+        for item in (fields, fields | unlimited)
+    )
+    assert table["estimate"] != pytest.approx(expected["estimate"], 0.01)
+    assert table["low"] < expected["estimate"] < table["high"]
+    assert table["low"] > 0 or table["high"] < np.inf
 
 
 @pytest.mark.parametrize(

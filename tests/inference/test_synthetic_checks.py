@@ -92,6 +92,14 @@ def test_doubtful_follow_up_has_a_warning(columns, options, message):
     assert any(message in warning for warning in list_warnings("", columns, **options))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a number of days has no date")
+def test_a_cohort_with_times_in_days_that_later_rows_select_has_a_warning():
+    columns = (
+        "0 AS first_day, last_day - first_day AS last_day, admitted_on - first_day AS admitted_on"
+    )
+    assert list_warnings("WHERE year(p.last_day) <= 2020", columns.replace("- first", "- p.first"))
+
+
 def list_plain_warnings(sql, **fields):
     return check_draft(load_draft(sql=sql, max_rows_per_patient=5, **fields), SCHEMA).warnings
 

@@ -27,7 +27,7 @@ from riverbend.aggregator.margins import compute_total_noises
 from riverbend.aggregator.totals import Totals
 from riverbend.client.models import Run
 from riverbend.client.result_table import ResultTable
-from riverbend.model.run_schemas import RunSchemas
+from riverbend.model.schema import Schema
 from riverbend.model.statistic import ParameterValue
 from riverbend.protocol.closures import DELIVERED, derive_final_state
 from riverbend.protocol.documents import RequestDocument
@@ -59,9 +59,10 @@ class CatalogCells:
         self.run = run
         self.signed_run = signed_run
         self.keys = keys
-        self.run_schemas = RunSchemas()
         # The import that each contributor answered from, by owner.
         self.publication_ids: dict[str, str] = {}
+        # The distinct schemas that its datasets have now.
+        self.schemas: tuple[Schema, ...] = ()
         self.partials: dict[str, _Partial] = {}
 
     def add_partial(self, owner: str, draw: Draw) -> None:
@@ -80,7 +81,7 @@ class CatalogResult(ResultTable):
     def __init__(
         self, cells: CatalogCells, sql: str, answers: dict[str, str], by_hospital: bool
     ) -> None:
-        self.request, self.run, self.run_schemas = cells.request, cells.run, cells.run_schemas
+        self.request, self.run = cells.request, cells.run
         self.state = derive_final_state(list(answers.values()))
         self.excluded = {owner: item for owner, item in answers.items() if item != DELIVERED}
         self.contributors = [owner for owner in answers if owner not in self.excluded]

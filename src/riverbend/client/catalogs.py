@@ -16,9 +16,8 @@ from riverbend.client import models
 from riverbend.client.margin_steps import find_previous_step_id
 from riverbend.client.researcher import Epsilon, ResearcherClient
 from riverbend.client.result import Result
-from riverbend.client.run_reader import index_publications, list_contributor_publications, read_run
+from riverbend.client.run_reader import list_contributor_publications, read_run
 from riverbend.model.request_file import parse_dataset_names
-from riverbend.model.run_schemas import select_schemas
 from riverbend.model.statistic import EncodedParameters
 from riverbend.protocol import catalogs
 from riverbend.protocol.catalogs import CatalogDocument, CatalogRow, GetCatalogRun
@@ -247,13 +246,11 @@ class CatalogClient(ResearcherClient):
         run, status = await self._fetch_run(row)
         request = await self.get_request_document(run.request_id)
         call = ListDatasets(list(run.datasets), allows_omissions=True)
-        publications = index_publications(await self.call_hub(call))
-        schemas = {schema for schema, _ in publications.values()}
+        schemas = tuple(dict.fromkeys(item.schema for item in await self.call_hub(call)))
         statistic, table = request.draft.statistic, request.release.tables[0]
         keys = await asyncio.to_thread(analyze_catalog_keys, statistic, table, schemas)
         cells = CatalogCells(request, run, status.run, keys)
-        cells.publication_ids = list_contributor_publications(status)
-        cells.run_schemas = select_schemas(publications, cells.publication_ids)
+        cells.publication_ids, cells.schemas = list_contributor_publications(status), schemas
         return cells
 
     async def _load_cells(

@@ -129,7 +129,7 @@ class FittingClient(ResearcherClient):
                     )
                     if not (found := None if _is_id_new else await self._resume_round(step)):
                         # A fit that release 0.5 has continued is still read in full.
-                        if results and await asyncio.to_thread(find_stop_reason, results):
+                        if number == 2 and find_stop_reason(results):
                             break
                         arguments = step, deadline_seconds, results, _is_id_new
                         found = await self._start_round(*arguments, reservation)

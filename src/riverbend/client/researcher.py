@@ -126,6 +126,10 @@ class ResearcherClient(RunSender):
         refuse_unmatched_conditions(plans, schemas, texts)
         refuse_unmatched_keys(draft.statistic, schemas)
         refuse_impossible_filters(draft.statistic, schemas.values())
+        if draft.statistic.analysis:
+            from riverbend.client.synthetic_checks import refuse_later_selection
+
+            refuse_later_selection(draft.statistic, schemas[draft.datasets[0]])
         warnings = (list_unmatched_parameters(plans[name], schemas[name], texts) for name in plans)
         ranges = list_parameter_ranges(plan, draft.statistic.own_parameters)
         return RequestDocument(

@@ -24,7 +24,6 @@ from riverbend.aggregator.verification import verify_draws, verify_partial
 from riverbend.client.models import Run
 from riverbend.client.result_table import ResultTable
 from riverbend.model.epsilon import to_decimal
-from riverbend.model.run_schemas import RunSchemas
 from riverbend.model.statistic import ParameterValue, decode_parameters
 from riverbend.privacy.accountant import sum_squared_shares
 from riverbend.protocol.closures import decode_closure
@@ -136,8 +135,6 @@ class Result(ResultTable):
         self.run = run
         # Set by execute_run, if it had a relative_margin.
         self.accuracy: AccuracyReport | None = None
-        # Set by the reader, if the request lacks what a survival estimate needs of them.
-        self.run_schemas = RunSchemas()
         self.state = run.state
         self.is_provisional = run.state not in FINAL_RUN_STATES
         self.generation = status.generation

@@ -174,7 +174,7 @@ class RowHistogramClient(CatalogClient):
             return {}
         async with self._load_lock:
             cells, answers = await self._load_cells(row, None)
-        schemas = cells.run_schemas.schemas
+        schemas = cells.schemas
         if set(map(row_limits.build_histogram_sql, schemas)) != {cells.request.draft.statistic.sql}:
             return {}
         return {

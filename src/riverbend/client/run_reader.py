@@ -29,7 +29,6 @@ from riverbend.client.result_store import ResultStore, build_status, index_parti
 from riverbend.client.revoked_signers import check_partial_signers
 from riverbend.client.submissions import RunSubmitter
 from riverbend.model.relations import Join, walk_relation
-from riverbend.model.run_schemas import Publications
 from riverbend.protocol import hub_calls
 from riverbend.protocol.calls import Call
 from riverbend.protocol.closures import DELIVERED, RunRecord, decode_closure
@@ -64,11 +63,6 @@ def read_run(run_id: str, status: RunStatus) -> models.Run:
     if document.compute_id() != run_id or len(status.answers) != len(document.datasets):
         raise PermissionDeniedError(f"the hub's reply does not describe run {run_id}")
     return models.build_run(run_id, document, status)
-
-
-def index_publications(statuses: list[hub_calls.DatasetStatus]) -> Publications:
-    """Return the schema and the publication id of each of a run's datasets."""
-    return {get_owner(item.budget.dataset): (item.schema, item.publication_id) for item in statuses}
 
 
 def list_contributor_publications(status: RunStatus) -> dict[str, str]:

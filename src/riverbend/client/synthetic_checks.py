@@ -99,7 +99,7 @@ def _list_unmatched_warnings(statistic: Statistic, snapshot: Snapshot) -> list[s
         # The run's text decides what matches, and has its own check.
         return []
     plan = compile_statistic(statistic, snapshot.schema)
-    prepared, start, subjects = prepare_statistic(plan, snapshot), 0, []
+    prepared, start, subjects = prepare_statistic(plan, snapshot), 0, list[str]()
     has_match = np.any([prepared.execute(item) for item in _list_parameter_values(statistic)], 0)
     for table in plan.release.aggregate_tables:
         matches = []
@@ -127,18 +127,18 @@ def _list_unmatched_parts(
             yield quote_value(measure.name)
             if statistic.analysis:
                 break
-    cells = matches.any(0).reshape([len(key.values) for key in table.keys])
+    cells = np.asarray(matches.any(0)).reshape([len(key.values) for key in table.keys])
     declared_names = {name.lower() for name, key in statistic.keys.items() if key.type == "text"}
     for index, key in enumerate(table.keys):
         if statistic.analysis and key.name.lower() not in map(str.lower, statistic.analysis.by):
             continue
-        is_matched = np.moveaxis(cells, index, 0).reshape(len(key.values), -1).any(1)
+        is_matched = [bool(part.any()) for part in np.moveaxis(cells, index, 0)]
         values = [v for v, flag in zip(key.values, is_matched, strict=True) if not flag]
         values = [value for value in values if value is not None]
         # A flag or label that is computed from a misspelled text has only one value.
         if key.values == (0,):
             yield f"any value but 0 of the key {quote_value(key.name)}"
-        elif values and (key.name.lower() in declared_names or is_matched.sum() == 1):
+        elif values and (key.name.lower() in declared_names or sum(is_matched) == 1):
             yield f"{_format_values(key, values)} of the key {quote_value(key.name)}"
 
 

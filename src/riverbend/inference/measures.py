@@ -22,7 +22,7 @@ from riverbend.inference.cells import (
     split_cells,
     sum_column,
 )
-from riverbend.inference.dispersion import estimate_dispersion, list_product_columns
+from riverbend.inference.declared_rates import bind_rate, list_product_columns
 from riverbend.inference.estimates import INTERVAL_NOTE, Z_95, Estimates
 from riverbend.inference.intervals import Interval
 from riverbend.inference.means import check_deviation, read_mean
@@ -85,8 +85,7 @@ def _name_rate_columns(
 def _define_rate(result: NoisedTable, events: str, person_time: str) -> Quantity:
     def bind(cells: list[Cell]) -> Callable[[float], Interval]:
         totals = sum_column(cells, events), sum_column(cells, person_time)
-        dispersion = estimate_dispersion(result, cells)
-        return functools.partial(intervals.bound_rate, *totals, dispersion=dispersion)
+        return bind_rate(result, cells, functools.partial(intervals.bound_rate, *totals))
 
     if isinstance(rate := get_analysis(result), Rate):
         columns = [events, person_time, *list_product_columns(result)]
@@ -216,8 +215,7 @@ def estimate_standardized_rate(
             for key, size in sizes.items()
             if size
         ]
-        dispersion = estimate_dispersion(result, cells)
-        return functools.partial(intervals.bound_weighted_rate, strata, dispersion=dispersion)
+        return bind_rate(result, cells, functools.partial(intervals.bound_weighted_rate, strata))
 
     _name_rate_columns(result, events, person_time)
     rate = _define_rate(result, events, person_time)

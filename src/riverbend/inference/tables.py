@@ -84,7 +84,7 @@ def build_table_one(
             _Characteristic(_read_interval(row), True, read_variance(cell, deviation))
             for row, (_, [cell]) in zip(averages, cell_groups, strict=True)
         ]
-    doubtful_names = {}
+    doubtful_names: dict[str, None] = {}
     for name, part in parts.items():
         for (values, _), item in zip(groups, part, strict=True):
             row = {"characteristic": name} | values | item.value.to_row() | empty_cells

@@ -39,6 +39,7 @@ def list_declarations(statistic: Statistic) -> list[str]:
     ]
     if model := statistic.model:
         lines[:0] = [f"{model.family} model: {model.formula}", f"rounds: {model.round_count}"]
+        lines[2:2] = ["stop_early: false"] if model.runs_all_rounds else []
     if analysis := statistic.analysis:
         entries = analysis.get_entries().items()
         lines[:0] = [f"{analysis.section}.{key}: {format_value(value)}" for key, value in entries]
