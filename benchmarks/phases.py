@@ -187,7 +187,8 @@ class BurstTable:
         """Return the workers' time up to the 90%. A job that passes it counts in proportion."""
         totals = dict.fromkeys(("scans", "off core in scans", "messages", "padding", "free"), 0.0)
         for hospital in self._partials:
-            worker_count = 0.0
+            # The leader records the hospital's workers with a job, and a node its own with a round.
+            worker_counts: dict[str, float] = {}
             for job in self._trace.jobs[hospital]:
                 if (
                     len(job.times) < 3
@@ -195,19 +196,26 @@ class BurstTable:
                 ):
                     continue
                 started, scanned, freed = (job.times[s] for s in ("started", "scanned", "freed"))
+                count = job.measurements.get("held_worker_count", 1)
                 cpu_seconds, seconds = (
                     job.measurements[n] for n in ("cpu_seconds", "scan_seconds")
                 )
-                parts = cpu_seconds, seconds - cpu_seconds, scanned - started - seconds
+                parts = cpu_seconds, seconds - cpu_seconds, (scanned - started) * count - seconds
                 share = (
                     1 if freed <= self._end_time else (self._end_time - started) / (freed - started)
                 )
                 for name, value in zip(
-                    totals, (*parts, freed - scanned, started - freed), strict=True
+                    totals,
+                    (*parts, (freed - scanned) * count, (started - freed) * count),
+                    strict=True,
                 ):
                     totals[name] += value * share
-                worker_count = max(worker_count, job.measurements["worker_count"])
-            totals["free"] += worker_count * (self._end_time - self._start_time)
+                if "worker_count" in job.measurements:
+                    count = max(worker_counts.get("", 0), job.measurements["worker_count"])
+                    worker_counts[""] = count
+                else:
+                    worker_counts[job.node] = job.measurements["node_worker_count"]
+            totals["free"] += sum(worker_counts.values()) * (self._end_time - self._start_time)
         return totals
 
     def _describe_waits(self) -> str:

@@ -50,8 +50,9 @@ def measure_increase(
 
 @dataclass
 class Job:
-    """One occupation of a worker. times and measurements are those of its steps."""
+    """One occupation of a worker, or a round of several. node has recorded its steps."""
 
+    node: str = ""
     times: dict[str, float] = field(default_factory=dict)
     measurements: dict[str, float] = field(default_factory=dict)
 
@@ -87,7 +88,7 @@ class Trace:
                 self.pulls[group].append((unix_time, node))
             if (job_id := record.measurements.get("job_id")) is not None:
                 if step == "started":
-                    self.jobs[group].append(open_jobs.setdefault(job_id, Job()))
+                    self.jobs[group].append(open_jobs.setdefault(job_id, Job(node)))
                 if job := (open_jobs.pop if step == "freed" else open_jobs.get)(job_id, None):
                     job.times[step] = unix_time
                     job.measurements |= record.measurements

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from riverbend.node.base import get_unix_milliseconds
 from riverbend.owner.compute import tasks
-from riverbend.owner.compute.arrays.cache import LOAD_SECONDS_PER_BYTE
+from riverbend.owner.compute.arrays.cache import LOAD_SECONDS_PER_BYTE, count_load_bytes
 from riverbend.owner.compute.dispatcher import Dispatcher, StatisticKey, read_outcome
 from riverbend.owner.compute.jobs import Work, WorkerId
 from riverbend.owner.compute.padding.evidence import MAX_POOL_EVIDENCE
@@ -21,9 +21,7 @@ from riverbend.owner.compute.rounds.scheduler import RoundScheduler
 from riverbend.owner.compute.rounds.selection import estimate_delay_seconds
 from riverbend.owner.compute.rounds.side_tasks import SideAttempt
 from riverbend.protocol.encoding import encode
-from riverbend.storage.array_groups import count_nominal_bytes
 from riverbend.system.errors import RiverbendError, UnavailableError
-from riverbend.system.tracing import record_step
 
 _DAY_SECONDS = 86_400
 
@@ -52,7 +50,7 @@ class RoundDispatcher(Dispatcher[Statistic]):
         name = evidence.choose_account_name(limits.patient_seconds)
         if (account_key := (key.year, key.dataset, name)) not in self._accounts:
             self._accounts[account_key] = self._read_account(*account_key)
-        byte_count = limits.segment_count * count_nominal_bytes(limits.array_groups.values())
+        byte_count = limits.segment_count * count_load_bytes(limits.array_groups.values())
         return Statistic(
             limits,
             self._accounts[account_key],
@@ -123,7 +121,6 @@ class RoundDispatcher(Dispatcher[Statistic]):
         self._schedule_wakeup(self._scheduler.queue.wake_time)
 
     def _start_round(self, started: Round) -> None:
-        record_step("started", (work.run_id for work in started.list_works()))
         if not (name := started.replica.name):
             result = self._gate.start_round(started.call)
             result.add_done_callback(functools.partial(self._finish_local_round, started))
@@ -144,7 +141,6 @@ class RoundDispatcher(Dispatcher[Statistic]):
         self._finish_round(ended, UnavailableError("cancelled") if is_lost else result.result())
 
     def _finish_round(self, ended: Round, outcome: object) -> None:
-        record_step("scanned", (work.run_id for work in ended.list_works()))
         self._scheduler.finish_round(ended, outcome, self._loop.time())
         self._follow_outcome(ended.replica.name, outcome)
 

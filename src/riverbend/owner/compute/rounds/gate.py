@@ -6,7 +6,7 @@ A node executes one round at a time, so one draw covers all scans that share its
 import asyncio
 import random
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
@@ -14,9 +14,11 @@ from riverbend.owner.compute import tasks
 from riverbend.owner.compute.rounds.calls import ExecuteRound, RoundResult, Scan, ScanResult
 from riverbend.owner.compute.rounds.noise import LEVEL_FACTOR, add_noise, draw_overrun
 from riverbend.owner.compute.supervisor import WorkerSupervisor
+from riverbend.protocol.documents import RunDocument
+from riverbend.protocol.encoding import decode
 from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.system.futures import discard_outcome
-from riverbend.system.tracing import record_step
+from riverbend.system.tracing import Step, record_step
 from riverbend.transport.rpc import encode_error
 
 # A worker's CPU timer counts clock ticks, and so can fire this much before its limit.
@@ -88,11 +90,13 @@ class RoundGate:
     async def _execute_round(self, call: ExecuteRound) -> RoundResult:
         async with self._lock:
             start_time = time.monotonic()
+            _record_round("started", call, node_worker_count=self._supervisor.worker_count)
             # Sealing follows the release time, since an interrupted scan would omit it.
             outcomes = await self._run_tasks([_list_parts(scan) for scan in call.scans])
             result = draw_result(call, time.monotonic() - start_time, outcomes, self._generator)
-            _trace_scans(outcomes, start_time, result.seconds)
+            _record_scans(call, outcomes, result)
             await sleep_until(start_time + result.seconds)
+            _record_round("freed", call)
             return replace(result, scans=await self._seal_scans(call.scans, result.scans))
 
     async def _seal_scans(self, scans: list[Scan], results: list[ScanResult]) -> list[ScanResult]:
@@ -163,13 +167,26 @@ def _read_part(task: tasks.ComputePartials, reply: "asyncio.Future[bytes]") -> P
         return error
 
 
-def _trace_scans(outcomes: list[list[PartOutcome]], start_time: float, seconds: float) -> None:
+def _iterate_run_ids(call: ExecuteRound) -> Iterator[str]:
+    runs = (run for scan in call.scans for run in scan.task.runs)
+    return (decode(run.payload, RunDocument).compute_id() for run in runs)
+
+
+def _record_round(step: Step, call: ExecuteRound, **measurements: float) -> None:
+    record_step(step, _iterate_run_ids(call), job_id=id(call), **measurements)
+
+
+def _record_scans(
+    call: ExecuteRound, outcomes: list[list[PartOutcome]], result: RoundResult
+) -> None:
     replies = [item for parts in outcomes for item in parts if isinstance(item, tasks.Computed)]
-    record_step(
+    _record_round(
         "scanned",
-        (),
+        call,
+        held_worker_count=len({index for scan in call.scans for index in scan.worker_indexes}),
         cpu_seconds=sum(map(_get_cpu_seconds, replies)),
         scan_seconds=sum(item.wall_seconds for item in replies),
-        elapsed_seconds=time.monotonic() - start_time,
-        round_seconds=seconds,
+        noise_scale=call.noise_scale,
+        padded_seconds=call.thresholds[0],
+        overrun_level=-1 if result.overrun_level is None else result.overrun_level,
     )
