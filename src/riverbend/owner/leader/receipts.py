@@ -38,6 +38,9 @@ class ReceiptBuilder:
     # What the hub has been told, by dataset.
     _publication_ids: dict[str, str] = field(default_factory=dict)
     _budget_summaries: dict[str, object] = field(default_factory=dict)
+    # The ledger's position when the hub was last told of every dataset, and when a receipt was last
+    # deferred. Both follow from the ledger alone.
+    _dataset_position = _deferred_position = -1
     # Whether a user's call may wait for the hub to confirm a record of the last receipt.
     is_awaited = False
 
@@ -51,9 +54,11 @@ class ReceiptBuilder:
         report, self.is_awaited = Report(session, number, loss_position=loss_position), False
         if loss_position:
             report = replace(report, loss_hash=self._state.ledger.find_record_hash(loss_position))
-        if self._state.budgets.year:
-            self._add_dataset_changes(report)
         chain = self._state.ledger
+        if chain.position != self._dataset_position and self._state.budgets.year:
+            self._add_dataset_changes(report)
+        if may_defer and chain.position == self._deferred_position:
+            return report
         first_position = max(self.position + 1, chain.start_position)
         max_count = min(self.max_position + 1 - first_position, _MAX_RECORDS)
         if max_count <= 0 or not self.is_behind():
@@ -72,6 +77,7 @@ class ReceiptBuilder:
         }
         self.is_awaited = not all(map(_is_background, entries.values()))
         if may_defer and not self.is_awaited and len(entries) == len(records):
+            self._deferred_position = first_position + len(records) - 1
             return report
         for position, entry in entries.items():
             self._add_vote(report, position, entry)
@@ -124,3 +130,4 @@ class ReceiptBuilder:
                 report.budgets.append(budget)
                 byte_count += len(encode(budget))
                 self._budget_summaries[name] = summary
+        self._dataset_position = self._state.ledger.position

@@ -196,14 +196,14 @@ class ReportStream:
                     lost_origins=self._state.ledger.list_recorded_origins(),
                 )
         claims, charges = self._build_claims()
-        report = replace(report, answers=self._declines, records_version=self.records_version)
-        contents = (report.receipt, report.schemas, report.budgets, report.answers, claims)
+        contents = (report.receipt, report.schemas, report.budgets, self._declines, claims)
         if (
             not (any(contents) or report.is_complete or self._is_heartbeat_due)
             and self.records_version == self._reported_version
         ):
             return False
-        report = replace(report, load=self._measure_load(now, report.budgets))
+        load, version = self._measure_load(now, report.budgets), self.records_version
+        report = replace(report, answers=self._declines, records_version=version, load=load)
         self._report_time, self._is_heartbeat_due = now, False
         self._declines, self._reported_version = [], self.records_version
         self._number, self._has_failed[report.number] = report.number, False
@@ -227,26 +227,30 @@ class ReportStream:
         else:
             self._recheck_time = now + _QUERY_INTERVAL_SECONDS
             demands.clear()
+        day, envelopes = self.get_latest_day() if positions or demands else 0, {}
         for position in sorted(positions):
             if position > self._receipts.position or len(claims) >= _MAX_CLAIM_COUNT:
                 break
+            debit, is_query_due = outbox[position], now >= self._query_times.get(position, now)
             # A hub that accepts an envelope then also has the record of its commitment.
-            if (debit := outbox[position]).commitment_position > self._receipts.position:
+            if debit.commitment_position > self._receipts.position:
                 continue
-            claim = self._build_claim(debit)
+            if not (debit.partial or is_query_due):
+                continue
+            claim = self._build_claim(debit, day)
             if claim.partial:
                 fields = (debit.held_at / 1000, debit.entry.researcher, len(claim.partial))
-                demands[position] = Demand(*fields)
-            elif now >= self._query_times.get(position, now):
+                demands[position], envelopes[position] = Demand(*fields), claim
+            elif is_query_due:
                 claims[position] = claim
-        charges = self._add_envelopes(claims) if demands else collections.Counter()
+        charges = self._add_envelopes(claims, envelopes, day) if demands else collections.Counter()
         for position in claims:
             self._query_times.pop(position, None)
         self._claimed_positions.update(claims)
         return claims, charges
 
-    def _build_claim(self, debit: Debit) -> Answer:
-        fields = (self.receipted_position, self._queue.sender.id, self.get_latest_day())
+    def _build_claim(self, debit: Debit, day: int) -> Answer:
+        fields = (self.receipted_position, self._queue.sender.id, day)
         claim = self._state.release.build_claim(debit, *fields)
         if not claim.partial:
             return claim
@@ -261,8 +265,13 @@ class ReportStream:
             claim if is_deliverable and self._queue.sender.may_send(debit) else Answer(claim.run_id)
         )
 
-    def _add_envelopes(self, claims: dict[int, Answer]) -> collections.Counter[str]:
-        """Move the envelopes that may leave now into claims, and return their charges."""
+    def _add_envelopes(
+        self, claims: dict[int, Answer], envelopes: dict[int, Answer], day: int
+    ) -> collections.Counter[str]:
+        """Add the envelopes that may leave now to claims, and return their charges.
+
+        envelopes has the claims that have just been built.
+        """
         window, charges = self._queue.window, collections.Counter[str]()
         full_datasets, byte_count, estimator = set[str](), 0, self._estimator
         max_outstanding_bytes = estimator.compute_report_bytes()
@@ -275,7 +284,7 @@ class ReportStream:
             dataset, charge = debit.entry.dataset, debit.entry.charge * self._risks_reserve(debit)
             if charge and dataset in full_datasets:
                 continue
-            claim = self._build_claim(debit)
+            claim = envelopes.get(position) or self._build_claim(debit, day)
             outstanding_bytes = estimator.outstanding_byte_count + _count_sent_bytes(claim)
             # Pulls share the connection, and must not wait long behind the envelopes.
             if _count_sent_bytes(claim) and outstanding_bytes > max_outstanding_bytes:
@@ -390,11 +399,11 @@ class ReportStream:
 
     async def _send_report(self, report: Report, claims: dict[int, Answer]) -> list[Outcome]:
         """Make one attempt, in which a query replaces each envelope that may no longer leave."""
-        sender, sent_positions = self._queue.sender, []
+        sender, sent_positions, day = self._queue.sender, [], self.get_latest_day()
         for position, claim in claims.items():
             if claim.partial:
                 debit = self._state.debits.outbox.get(position)
-                if debit and self._build_claim(debit).partial:
+                if debit and self._build_claim(debit, day).partial:
                     sent_positions.append(position)
                 else:
                     claims[position] = Answer(claim.run_id)

@@ -179,10 +179,13 @@ class RunServer:
     async def _try_run(self, offer: _Offer) -> str:
         """Return HELD or a reason to decline. Raise UnavailableError to be called again."""
         offer = offer._replace(terms=replace(offer.terms, day=self._get_latest_day()))
-        if debit := self._state.debits.find_debit(offer.terms.run_id):
+        obstacle = self._state.release.find_obstacle(offer.terms)
+        if obstacle == release.NOT_READY and (
+            debit := self._state.debits.find_debit(offer.terms.run_id)
+        ):
             result = await self._submit_command(offer, await self._prepare_resume(offer, debit))
         else:
-            result = await self._debit_run(offer)
+            result = await self._debit_run(offer, obstacle)
         if result == release.NOT_READY:
             raise UnavailableError(f"run {offer.terms.run_id} cannot be debited yet")
         return result
@@ -196,9 +199,8 @@ class RunServer:
         submitted_at = offer.deadline - offer.run.deadline_milliseconds / 1000
         return await self._queue.submit_hold(command, submitted_at, offer.deadline)
 
-    async def _debit_run(self, offer: _Offer) -> str:
+    async def _debit_run(self, offer: _Offer, obstacle: str | None) -> str:
         state, terms = self._state, offer.terms
-        obstacle = state.release.find_obstacle(terms)
         if obstacle == release.NOT_INTEGRATED:
             if terms.dataset not in state.governance.datasets:
                 return "unknown_dataset"

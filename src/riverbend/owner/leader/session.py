@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import os
 from dataclasses import dataclass
 
@@ -26,6 +27,7 @@ from riverbend.owner.leader.years import (
     choose_latest_time,
     choose_next_year,
     get_utc_day,
+    get_utc_year,
 )
 from riverbend.owner.peers import Peers
 from riverbend.owner.state import commands
@@ -42,6 +44,8 @@ _logger = logging.getLogger(__name__)
 _YEAR_TIMEOUT_SECONDS = 5.0
 _YEAR_POLL_SECONDS = 0.02
 _CLOCK_INTERVAL_MILLISECONDS = 3_600_000
+# Within the committed day, the clocks are compared at most this often.
+_CLOCK_CHECK_SECONDS = 0.2
 
 
 @dataclass
@@ -70,6 +74,7 @@ class HubSession:
     _is_synced = False
     # The hub's Unix time in its last reply.
     _hub_clock = 0.0
+    _clock_check_time = -math.inf
 
     def list_problems(self) -> list[str]:
         """Return why a restore of the hub or of this hospital could now lose data."""
@@ -189,6 +194,11 @@ class HubSession:
     def _start_year_if_due(self, hub_clock: float) -> bool:
         """Return whether a year or day begins, or may once more peers have sent their clocks."""
         budgets, replica_count = self._state.budgets, len(self._replica.members)
+        is_current = get_utc_day(hub_clock) == budgets.day and not self.blocked_year
+        if is_current and get_utc_year(hub_clock) == budgets.year:
+            if self._link.get_time() < self._clock_check_time:
+                return False
+            self._clock_check_time = self._link.get_time() + _CLOCK_CHECK_SECONDS
         clocks = self._peers.list_clocks()
         year = choose_next_year(budgets.year, hub_clock, clocks, replica_count)
         self.blocked_year = year if year and not budgets.may_open_year(year) else 0

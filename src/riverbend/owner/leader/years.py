@@ -4,6 +4,8 @@ import datetime
 import math
 
 _SECONDS_PER_DAY = 86_400
+# The Unix times at which the years 1 and 10,000 begin.
+_CALENDAR_START_TIME, _CALENDAR_END_TIME = -62_135_596_800, 253_402_300_800
 
 
 class UptimeClock:
@@ -48,8 +50,8 @@ def choose_earliest_time(
     hub_clock: float, replica_clocks: list[float], replica_count: int
 ) -> float:
     """Return the last Unix time that the hub's clock and most others have reached, or else 0."""
-    clocks, majority = sorted(filter(get_utc_year, replica_clocks)), replica_count // 2 + 1
-    is_known = len(clocks) >= majority and get_utc_year(hub_clock)
+    clocks, majority = sorted(filter(_is_in_calendar, replica_clocks)), replica_count // 2 + 1
+    is_known = len(clocks) >= majority and _is_in_calendar(hub_clock)
     return min(hub_clock, clocks[-majority]) if is_known else 0
 
 
@@ -58,13 +60,17 @@ def choose_latest_time(hub_clock: float, replica_clocks: list[float], replica_co
 
     While most clocks are unknown, all that are known count.
     """
-    clocks = sorted(filter(get_utc_year, replica_clocks))[: replica_count // 2 + 1]
-    return max(filter(get_utc_year, [hub_clock, *clocks]), default=0)
+    clocks = sorted(filter(_is_in_calendar, replica_clocks))[: replica_count // 2 + 1]
+    return max(filter(_is_in_calendar, [hub_clock, *clocks]), default=0)
+
+
+def _is_in_calendar(unix_time: float) -> bool:
+    return _CALENDAR_START_TIME <= unix_time < _CALENDAR_END_TIME
 
 
 def get_utc_day(unix_time: float) -> int:
     """Return the day of a Unix time, counted from 1 January 1970, or 0 outside the calendar."""
-    return max(math.floor(unix_time / _SECONDS_PER_DAY), 0) if get_utc_year(unix_time) else 0
+    return max(math.floor(unix_time / _SECONDS_PER_DAY), 0) if _is_in_calendar(unix_time) else 0
 
 
 def get_utc_year(unix_time: float) -> int:

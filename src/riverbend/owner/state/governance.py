@@ -73,6 +73,7 @@ class Governance:
         self._store = store
         self._ledger = ledger
         self._budgets = budgets
+        self._noise_secret = b""
         # By name. The entry of a removed data owner has no public key.
         self.data_owners = store.open_table("data_owners", DataOwnerEntry)
         # By request id and dataset.
@@ -215,7 +216,8 @@ class Governance:
     def read_noise_secret(self) -> bytes:
         """Return the secret, which is in no ledger record and empty until the first hub session."""
         query = "SELECT value FROM settings WHERE name = 'noise_secret'"
-        return self._store.fetch_value(query) or b""
+        self._noise_secret = self._noise_secret or self._store.fetch_value(query) or b""
+        return self._noise_secret
 
     def list_replaced_snapshots(self) -> set[str]:
         """Return the ids of snapshots that were published once and are no longer."""

@@ -29,16 +29,21 @@ class Ledger:
         self.copy_state: OwnCopyState = store.fetch_value(query) or "new"
         # The hub has committed every record up to here, so no restore can undo them.
         self.receipted_position = store.get_setting("receipted_position")
+        # The first record of the chain. Those before it are of an earlier release.
+        self.start_position = store.get_setting("start_position") or 1
+        # That of the last StartSession, or no bytes if an epoch has begun since.
+        query = "SELECT value FROM settings WHERE name = 'session_id'"
+        self.session_id: bytes = store.fetch_value(query) or b""
 
     @property
     def is_confirmed(self) -> bool:
         """Whether the ledger is known to have every record that ever had a receipt."""
         return self.copy_state == "confirmed"
 
-    @property
-    def start_position(self) -> int:
-        """The first record of the chain. Those before it are of an earlier release."""
-        return self._store.get_setting("start_position") or 1
+    def set_session_id(self, session_id: bytes) -> None:
+        """Store session_id."""
+        self.session_id = session_id
+        self._store.set_setting("session_id", session_id)
 
     def set_copy_state(self, copy_state: OwnCopyState) -> None:
         """Store copy_state."""
@@ -74,6 +79,7 @@ class Ledger:
         self.position, self.record_hash = record.position, compute_record_hash(encoded)
         self._store.execute("INSERT INTO ledger VALUES (?, ?)", (record.position, encoded))
         if record.starts_chain():
+            self.start_position = record.position
             self._store.set_setting("start_position", record.position)
 
     def read_record(self, position: int) -> LedgerRecord:

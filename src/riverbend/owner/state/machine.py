@@ -61,13 +61,17 @@ class OwnerState:
         self.kept_requests = KeptRequests(store, self.ledger)
         self.release = ReleaseRule(*parts, self.debits)
         self.recovery = Recovery(store, *parts, self.debits, self.changes, self._load_parts)
-        self.noise_secret = self.governance.read_noise_secret()
         return self.recovery
 
     @property
     def session_id(self) -> bytes:
         """That of the last StartSession, or no bytes if an epoch has begun since."""
-        return self.store.fetch_value("SELECT value FROM settings WHERE name = 'session_id'") or b""
+        return self.ledger.session_id
+
+    @property
+    def noise_secret(self) -> bytes:
+        """See Governance.read_noise_secret."""
+        return self.governance.read_noise_secret()
 
     def read_network_records(self) -> NetworkRecords:
         """Return the records of the last StoreNetworkRecords."""
@@ -197,9 +201,8 @@ class OwnerState:
             return
         if command.loss and command.previous_session_id not in (None, self.session_id):
             raise ConflictError("another session has started since the copies were compared")
-        self.noise_secret = self.noise_secret or command.noise_secret
-        self.store.set_setting("noise_secret", self.noise_secret)
-        self.store.set_setting("session_id", command.session_id)
+        self.store.set_setting("noise_secret", self.noise_secret or command.noise_secret)
+        self.ledger.set_session_id(command.session_id)
         self.ledger.append_entry(LeaderEntry(command.session_id, not self.ledger.is_confirmed))
         if command.loss:
             self.ledger.append_entry(command.loss)

@@ -130,7 +130,7 @@ class Recovery:
             self._store.set_setting("needs_fetch", True)
         elif self._ledger.is_confirmed:
             self._ledger.set_copy_state("rebooted")
-        self._store.set_setting("session_id", b"")
+        self._ledger.set_session_id(b"")
         self.forget_senders()
 
     def forget_senders(self) -> None:
