@@ -100,6 +100,10 @@ def generate_command(rng, state):
     session_id = rng.choice([state.session_id] * 4 + [b"earlier"])
     records = {terms.run_id: sign_documents(RunRecord(signed_run, Unsigned("closure", closure)))}
     settle = commands.Settle(NOW, session_id, verdicts, position, unsent_envelopes, records)
+    if rng.random() < 0.5:
+        settle = replace(
+            settle, run_records={}, closures={terms.run_id: records[terms.run_id].closure}
+        )
     caller = replace(CALLER, serial_number=rng.choice("1112"))
     loss = rng.choice([None, None, None, ledger.LossEntry(2027)])
     year, chain = state.budgets.year + 1, list_random_records(rng, state)

@@ -8,3 +8,6 @@ from riverbend.migrations.format5.owner.machine import OwnerState as Format5Stat
 def convert_tables(old: Format5State, database: apsw.Connection, _epoch: int) -> None:
     """Give database the tables of owner_schema.py. Open runs stay open."""
     old.flush()
+    database.execute(
+        "CREATE TABLE certificates (digest BLOB PRIMARY KEY, certificate BLOB) WITHOUT ROWID"
+    )

@@ -43,6 +43,7 @@ CREATE TABLE partials (
 CREATE INDEX draws ON partials (question, epsilon DESC) WHERE question NOT NULL;
 CREATE TABLE earlier_plaintexts (position INTEGER PRIMARY KEY, plaintext BLOB);
 CREATE TABLE closures (run_id TEXT PRIMARY KEY, position INTEGER, closure BLOB);
+CREATE TABLE certificates (digest BLOB PRIMARY KEY, certificate BLOB) WITHOUT ROWID;
 CREATE TABLE decided_requests (id TEXT PRIMARY KEY, position INTEGER, request BLOB);
 CREATE TABLE replaced_snapshots (id TEXT PRIMARY KEY);
 CREATE TABLE attempts (id BLOB PRIMARY KEY, caller BLOB, refusal TEXT) WITHOUT ROWID;

@@ -7,7 +7,7 @@ run never waits, and batches grow with the load.
 import asyncio
 import collections
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 from riverbend.consensus.replica import Replica
@@ -22,7 +22,7 @@ from riverbend.owner.state import release
 from riverbend.owner.state.commands import DebitBatch, Hold, Resume, RunTerms, Settle
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.closures import RunRecord
-from riverbend.protocol.encoding import encode
+from riverbend.protocol.encoding import Signed, encode
 from riverbend.system.errors import RiverbendError
 from riverbend.system.futures import discard_outcome
 from riverbend.system.timers import TIMER_RESOLUTION_SECONDS, Timer
@@ -66,7 +66,7 @@ class DebitQueue:
         self.needs_report = asyncio.Event()
         # As in Settle: the verdicts and the records that are queued or being committed.
         self.verdicts: dict[int, bool] = {}
-        self.run_records: dict[str, RunRecord] = {}
+        self.run_records: dict[str, RunRecord | Signed] = {}
         # The session that got them.
         self._session_id = b""
         self._deferred_commit: asyncio.Future[object] | None = None
@@ -160,8 +160,8 @@ class DebitQueue:
             self._schedule_settlement(is_urgent=True)
         await self._settlement.wait()
 
-    def add_run_records(self, records: dict[str, RunRecord]) -> None:
-        """Let the hub's records of some runs share the next commit."""
+    def add_run_records(self, records: Mapping[str, RunRecord | Signed]) -> None:
+        """Let the hub's records of some runs, or their closures, share the next commit."""
         self.run_records |= records
         self._schedule_settlement()
 
@@ -352,7 +352,9 @@ class DebitQueue:
         verdicts = [*self.verdicts.items()] if is_current else []
         if not is_current:
             self.run_records = {}
-        records = dict(next(split_into_batches(self.run_records.items()), []))
+        items = next(split_into_batches(self.run_records.items()), [])
+        records = {run_id: item for run_id, item in items if isinstance(item, RunRecord)}
+        closures = {run_id: item for run_id, item in items if isinstance(item, Signed)}
         senders = debits.refused_senders | {
             position: debits.outbox[position].sender
             for position, is_accepted in verdicts
@@ -360,16 +362,16 @@ class DebitQueue:
         }
         unsent = self.sender.withhold_envelopes(senders)
         position = self._receipted_position if is_current else 0
-        return Settle(get_unix_milliseconds(), session_id, verdicts, position, unsent, records)
+        fields = (verdicts, position, unsent, records, closures)
+        return Settle(get_unix_milliseconds(), session_id, *fields)
 
     async def _commit_batch(
         self, settle: Settle, holds: list[_QueuedHold], early_holds: list[Hold]
     ) -> None:
         commands = [*(queued.hold for queued in holds), *early_holds]
         is_ahead = settle.receipted_position > self._state.ledger.receipted_position
-        if not (
-            commands or settle.verdicts or settle.unsent_envelopes or settle.run_records or is_ahead
-        ):
+        records = settle.run_records | settle.closures
+        if not (commands or settle.verdicts or settle.unsent_envelopes or records or is_ahead):
             return
         record_step("proposed", (queued.hold.terms.run_id for queued in holds))
         try:
@@ -381,10 +383,10 @@ class DebitQueue:
         else:
             record_step("held", (queued.hold.terms.run_id for queued in holds))
             # Nobody asks the hub for a record again, so it stays queued until it is committed.
-            for run_id, record in settle.run_records.items():
+            for run_id, record in records.items():
                 if self.run_records.get(run_id) is record:
                     del self.run_records[run_id]
-            if settle.run_records and self.run_records:
+            if records and self.run_records:
                 self._schedule_settlement(is_urgent=True)
         for position, _ in settle.verdicts:
             self.verdicts.pop(position, None)

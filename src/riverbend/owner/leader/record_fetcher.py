@@ -20,7 +20,7 @@ from riverbend.owner.state.commands import FinishFetch, KeepRequest, Settle
 from riverbend.owner.state.debits import NO_SENDER
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol import hub_calls
-from riverbend.protocol.closures import RunRecord
+from riverbend.protocol.closures import RunRecord, decode_closure
 from riverbend.protocol.documents import PartialDocument, RunDocument, compute_request_id
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.system.errors import (
@@ -109,12 +109,22 @@ class RecordFetcher:
             self._awaited_ids.remove(run_id)
             if record := self._ended_runs.pop(run_id, None):
                 records[run_id] = record
-        lacks_any_partial = self._state.debits.run_records.lacks_any_partial
-        if records and self.has_caught_up and not lacks_any_partial(list(records)):
-            self._queue.add_run_records(records)
-            resolved_ids = [run_id for run_id in resolved_ids if run_id not in records]
+        handled_ids = self._queue_closures(records) if records and self.has_caught_up else set()
         for run_id in resolved_ids:
-            heapq.heappush(self._schedule, (now, now, run_id))
+            if run_id not in handled_ids:
+                heapq.heappush(self._schedule, (now, now, run_id))
+
+    def _queue_closures(self, records: dict[str, RunRecord]) -> set[str]:
+        """Queue the closures of the stored runs, and return the runs that need no call."""
+        summaries, closures = self._state.debits.run_records.summarize_runs(list(records)), {}
+        for run_id, (is_stored, _) in summaries.items():
+            with contextlib.suppress(RiverbendError):
+                if is_stored and (closure := records[run_id].closure):
+                    decode_closure(closure, records[run_id].run)
+                    closures[run_id] = closure
+        if closures:
+            self._queue.add_run_records(closures)
+        return closures.keys() | (records.keys() - summaries.keys())
 
     async def fetch_records(self) -> None:
         """Store whatever is missing, until cancelled."""

@@ -238,6 +238,8 @@ class Settle(RecordedCommand, frozen=True):
     unsent_envelopes: list[tuple[Count, bytes]] = []
     # What the hub has of debited runs, by run id.
     run_records: dict[Name, RunRecord] = {}
+    # The same for runs whose signed run and partial are stored. Each has passed decode_closure.
+    closures: dict[Name, Signed] = {}
 
 
 class DebitBatch(Command, frozen=True):

@@ -30,7 +30,13 @@ from riverbend.owner.state.ledger import Ledger
 from riverbend.owner.state.reuse import ReuseRule
 from riverbend.privacy import accountant, charges, pacing
 from riverbend.protocol.budgets import BudgetStatus, Policy
-from riverbend.protocol.closures import DELIVERED, RunRecord, decode_closure, matches_commitment
+from riverbend.protocol.closures import (
+    DELIVERED,
+    ClosureDocument,
+    RunRecord,
+    decode_closure,
+    matches_commitment,
+)
 from riverbend.protocol.documents import RequestDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.hub_calls import HUB_RESTORED_REASON, RESTORED_REASON, Answer
@@ -60,6 +66,14 @@ def find_closure_event(debit: DebitEntry, run: Signed, closure: Signed) -> Event
         return None
     is_own = matches_commitment(document.commitments[index], debit.commitment)
     return "accepted" if is_own and document.answers[index] == DELIVERED else "excluded"
+
+
+def _lists_commitment(closure: Signed, commitment: bytes) -> bool:
+    try:
+        document = decode(closure.payload, ClosureDocument)
+    except RiverbendError:
+        return False
+    return (commitment, DELIVERED) in zip(document.commitments, document.answers, strict=False)
 
 
 @dataclass
@@ -449,13 +463,35 @@ class ReleaseRule:
             for position, sender in (dict(settle.unsent_envelopes) | unsent).items()
             if self.is_only_sender(position, sender)
         )
-        if records := settle.run_records:
+        if records := settle.run_records | self._store_listing_closures(settle.closures):
             self._record_events(self._store_run_records(records))
             debits.run_records.mark_complete([key for key in records if records[key].closure])
 
     def is_only_sender(self, position: int, sender: bytes) -> bool:
         """Tell whether no process but sender could ever send a refused envelope."""
         return self._debits.refused_senders.get(position) == sender
+
+    def _store_listing_closures(self, closures: dict[str, Signed]) -> dict[str, RunRecord]:
+        """Store each first closure that lists a settled partial, and so changes no debit.
+
+        Return the records of the other runs.
+        """
+        if not closures:
+            return {}
+        stored = self._debits.run_records
+        listing = {
+            run_id: closures[run_id]
+            for run_id, commitment in stored.find_unclosed_commitments(list(closures)).items()
+            if _lists_commitment(closures[run_id], commitment)
+        }
+        stored.store_closures(listing, self._ledger.position)
+        stored.mark_complete(list(listing))
+        other_ids = [run_id for run_id in closures if run_id not in listing]
+        return {
+            debit.entry.run_id: RunRecord(record.run, closures[debit.entry.run_id])
+            for debit in (self._debits.find_debits(other_ids) if other_ids else ())
+            if (record := stored.find_record(debit.entry, with_partial=False))
+        }
 
     def _store_run_records(self, records: dict[str, RunRecord]) -> Iterator[tuple[Debit, Event]]:
         """Store what the hospital lacks, and yield what each run's closure says."""

@@ -9,9 +9,10 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from riverbend.node.store import Store
+from riverbend.owner.state.certificates import Certificates
 from riverbend.owner.state.commands import RunTerms
 from riverbend.protocol.closures import RunRecord
-from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.protocol.encoding import Signed
 from riverbend.protocol.ledger import DebitEntry
 
 _SELECT_DRAWS = (
@@ -39,6 +40,9 @@ class RunRecords:
 
     _store: Store
 
+    def __post_init__(self) -> None:
+        self._certificates = Certificates(self._store)
+
     def store_partial(
         self,
         debit: DebitEntry,
@@ -52,7 +56,8 @@ class RunRecords:
         Only a debit with a question can be reused; see reuse.py.
         """
         key = (debit.run_id, debit.commitment, question or None, debit.epsilon)
-        row = (*key, run and encode(run), plaintext, partial)
+        packed_run = run and self._certificates.pack_document(run)
+        row = (*key, packed_run, plaintext, self._certificates.pack_partial(partial))
         self._store.execute("REPLACE INTO partials VALUES (?, ?, ?, ?, ?, ?, ?)", row)
 
     def iterate_draws(self, question: bytes) -> Iterator[StoredDraw]:
@@ -101,7 +106,7 @@ class RunRecords:
 
     def find_partial(self, debit: DebitEntry) -> bytes:
         """Return the encoded, signed partial of debit, or no bytes."""
-        return self._find_column(debit, "partial")
+        return self._certificates.unpack_partial(self._find_column(debit, "partial"))
 
     def find_question(self, debit: DebitEntry) -> bytes:
         """Return the question under which the draw of debit is stored, or no bytes."""
@@ -116,9 +121,18 @@ class RunRecords:
             (json.dumps(run_ids),),
         )
         return {
-            run_id: (bool(is_stored), closure and decode(closure, Signed))
+            run_id: (bool(is_stored), closure and self._certificates.unpack_document(closure))
             for run_id, is_stored, closure in rows
         }
+
+    def find_unclosed_commitments(self, run_ids: list[str]) -> dict[str, bytes]:
+        """Return the commitment of each of the runs that is settled and has no stored closure."""
+        query = (
+            "SELECT run_id, commitment FROM json_each(?) CROSS JOIN debits ON run_id = value"
+            " WHERE state = 'settled' AND length(commitment)"
+            " AND NOT EXISTS (SELECT 1 FROM closures WHERE run_id = debits.run_id)"
+        )
+        return dict(self._store.execute(query, (json.dumps(run_ids),)))
 
     def has_partial(self, debit: DebitEntry) -> bool:
         """Tell whether the partial of debit is stored, without reading it."""
@@ -144,20 +158,21 @@ class RunRecords:
 
     def store_closures(self, closures: dict[str, Signed], ledger_position: int) -> None:
         """Replace the closures of some runs, by run id."""
-        rows = [(run_id, ledger_position, encode(item)) for run_id, item in closures.items()]
+        pack_document = self._certificates.pack_document
+        rows = [(run_id, ledger_position, pack_document(item)) for run_id, item in closures.items()]
         self._store.execute_many("REPLACE INTO closures VALUES (?, ?, ?)", rows)
 
     def find_closure(self, run_id: str) -> Signed | None:
         """Return the stored closure of a run."""
         encoded = self._store.fetch_value("SELECT closure FROM closures WHERE run_id = ?", run_id)
-        return decode(encoded, Signed) if encoded else None
+        return self._certificates.unpack_document(encoded) if encoded else None
 
     def find_record(self, debit: DebitEntry, with_partial: bool) -> RunRecord | None:
         """Return what is stored for debit, if that includes its signed run."""
         run, partial = self._find_column(debit, "run"), with_partial and self.find_partial(debit)
         closure, partials = self.find_closure(debit.run_id), [partial] if partial else []
         fields = (closure, partials, debit.publication_id, debit.charge)
-        return RunRecord(decode(run, Signed), *fields) if run else None
+        return RunRecord(self._certificates.unpack_document(run), *fields) if run else None
 
     def list_changes(self, ledger_position: int) -> list[tuple[int, int]]:
         """Return, in order, the last change and the position of each debit that changed since."""
