@@ -91,6 +91,9 @@ class RecordedNetwork(msgspec.Struct):
         for request_id, state in self.request_states.items():
             if state != "pending":
                 requests.observe_outcome(request_id, state)
+            # A rollback can lose these approvals before any converted ledger has shown them.
+            for owner in requests.list_owners(request_id) if state == "integrated" else ():
+                checker.ledgers.excuses[owner].votes.add((request_id, True))
         for request_id, owner in self.acknowledged_blocks:
             requests.blocked_ids[owner].add(request_id)
         checker.results.submission_times |= {run.compute_id(): 0 for run in self.runs}
