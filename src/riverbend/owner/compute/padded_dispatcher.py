@@ -8,7 +8,7 @@ import weakref
 from collections.abc import Mapping, Sequence
 
 from riverbend.owner.compute import tasks
-from riverbend.owner.compute.arrays.cache import LOAD_SECONDS_PER_BYTE
+from riverbend.owner.compute.arrays.cache import LOAD_SECONDS_PER_BYTE, count_load_bytes
 from riverbend.owner.compute.dispatcher import Dispatcher, StatisticKey, read_outcome
 from riverbend.owner.compute.jobs import (
     Attempt,
@@ -26,7 +26,6 @@ from riverbend.owner.compute.padding.evidence import (
 )
 from riverbend.owner.compute.padding.padder import Padder
 from riverbend.owner.compute.scheduler import Scheduler
-from riverbend.storage.array_groups import count_nominal_bytes
 from riverbend.system.errors import UnavailableError
 from riverbend.system.tracing import record_step
 
@@ -58,7 +57,7 @@ class PaddedDispatcher(Dispatcher[PaddedStatistic]):
         """Read the statistic's padding from the log."""
         read_value = functools.partial(self._state.slots.get_slot, key.year, key.dataset)
         read_evidence = functools.partial(self._read_evidence, key.year, key.dataset)
-        byte_count = limits.segment_count * count_nominal_bytes(limits.array_groups.values())
+        byte_count = limits.segment_count * count_load_bytes(limits.array_groups.values())
         dataset = self._accounts.setdefault((key.year, key.dataset), DatasetEvidence(read_evidence))
         account = dataset.get_account(key.code_digest.hex(), MAX_STATISTIC_EVIDENCE)
         _, overrun_count = read_value(key.code_digest + _COUNT_KEY_SUFFIX)
