@@ -28,6 +28,7 @@ A shorter limit would close the connections of an overloaded replica, with all t
 So each endpoint has a timer while calls are outstanding. It pings, then dials a second connection, and closes the first only if
 that stayed silent through the whole handshake of the second. A slow replica answers the earlier ping first, and keeps its calls.
 Runs after a drop of every connection took 2.8 to 2.9 s. TCP keepalives prevent most drops, and free the server's end after the others.
+An import's upload made one attempt at each chunk, so one drop lost it all. It now repeats the chunk, and waits while bytes move.
 
 ## Several addresses
 

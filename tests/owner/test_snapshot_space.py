@@ -73,7 +73,7 @@ def upload_snapshot(directory, *outcomes, on_progress=None):
                 raise outcome
             return outcome
 
-        return mock.Mock(call=answer_call)
+        return mock.Mock(transfer=answer_call)
 
     client = mock.Mock(_install_snapshot=partial(OperatorClient._install_snapshot, None))
     client._list_upload_addresses = partial(OperatorClient._list_upload_addresses, client)

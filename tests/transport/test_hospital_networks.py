@@ -3,15 +3,19 @@
 import asyncio
 import contextlib
 import socket
+from functools import partial
+from unittest import mock
 
 import pytest
 import uvloop
 
 from riverbend import UnavailableError
+from riverbend.client import operator
 from riverbend.deploy.addresses import choose_addresses
-from riverbend.protocol.calls import Vouch
-from riverbend.protocol.encoding import encode
+from riverbend.protocol.calls import GetNodeStatus, Vouch
+from riverbend.protocol.encoding import decode_union, encode
 from riverbend.protocol.hub_calls import PublishRevocations
+from riverbend.protocol.owner_calls import SNAPSHOT_CHUNK_BYTES, InstallSnapshot, WriteSnapshotChunk
 from riverbend.system.configuration import split_address
 from riverbend.transport import endpoint, routes, sockets
 from riverbend.transport.endpoint import Endpoint
@@ -136,6 +140,34 @@ def test_a_drop_during_a_call_is_detected_without_a_further_call(network):
             await reply
         replica.is_answering = True
         await item.call(Vouch(), 60)
+
+    network.run_scenario(check)
+
+
+@pytest.mark.parametrize("fault", ["drop", "reset"])
+def test_a_snapshot_upload_outlasts_the_loss_of_its_connection(network, fault, tmp_path):
+    (directory := tmp_path / ("0" * 64)).mkdir()
+    (directory / "segment-0000.bin").write_bytes(bytes(2 * SNAPSHOT_CHUNK_BYTES + 1))
+    offsets = []
+
+    def handle_call(connection, call_id, body):
+        call = decode_union(body, WriteSnapshotChunk | InstallSnapshot | GetNodeStatus)
+        is_chunk = isinstance(call, WriteSnapshotChunk)
+        offsets.extend([call.offset // SNAPSHOT_CHUNK_BYTES] if is_chunk else [])
+        if is_chunk and offsets == [0, 1]:
+            network.drop_open_tunnels() if fault == "drop" else connection.close()
+        connection.reply(call_id, encode(None if is_chunk else True))
+
+    async def check():
+        with mock.patch.object(Replica, "_handle_call", staticmethod(handle_call)):
+            replica = await network.start_replica()
+            proxy = network.proxy_url * (fault == "drop")
+            client = mock.Mock(credentials=network.user, group="hub", _timeout_seconds=60)
+            client._list_upload_addresses = mock.AsyncMock(return_value=([replica.address], 1))
+            client._install_snapshot = partial(operator.OperatorClient._install_snapshot, client)
+            with mock.patch.object(operator, "Endpoint", partial(Endpoint, proxy=proxy)):
+                await operator.OperatorClient.upload_snapshot(client, directory)
+        assert offsets == [0, 1, 1, 2]
 
     network.run_scenario(check)
 

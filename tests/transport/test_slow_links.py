@@ -70,6 +70,19 @@ def test_a_slow_reply_does_not_extend_the_timeout_of_a_user(start_group):  # noq
     asyncio.run(check())
 
 
+def test_a_slow_upload_does_not_time_out(start_group, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(endpoint, "_TRANSFER_TIMEOUT_SECONDS", 10)
+
+    async def check():
+        async with start_group() as (client, current, _):
+            await client.call(PublishRevocations(b""), 30, 30)
+            throttle_input((await wait_for_call(current))[0])
+            await client._current.transfer(PublishRevocations(DOCUMENT.payload), TIMEOUT_SECONDS)
+            assert len(current.calls) == 1
+
+    asyncio.run(check())
+
+
 def test_a_slow_call_is_sent_once(start_group, monkeypatch):  # noqa: F811
     monkeypatch.setattr(endpoint, "_TRANSFER_TIMEOUT_SECONDS", 10, raising=False)
 

@@ -189,7 +189,7 @@ class OperatorClient(BaseClient):
                         call = owner_calls.WriteSnapshotChunk(
                             directory.name, path.name, offset, chunk
                         )
-                        await endpoint.call(call, self._timeout_seconds)
+                        await endpoint.transfer(call, self._timeout_seconds)
                         sent_bytes += len(chunk)
                         if on_progress:
                             on_progress(sent_bytes, total_bytes)
@@ -238,10 +238,10 @@ class OperatorClient(BaseClient):
     async def _install_snapshot(self, endpoint: Endpoint, snapshot_id: str) -> bool:
         """Verification may take minutes, so status calls tell a busy replica from a paused one."""
         call = owner_calls.InstallSnapshot(snapshot_id)
-        installation = asyncio.ensure_future(endpoint.call(call, _INSTALL_TIMEOUT_SECONDS))
+        installation = asyncio.ensure_future(endpoint.transfer(call, _INSTALL_TIMEOUT_SECONDS))
         try:
             while not (await asyncio.wait([installation], timeout=_INSTALL_POLL_SECONDS))[0]:
-                await endpoint.call(calls.GetNodeStatus(), _INSTALL_POLL_SECONDS)
+                await endpoint.transfer(calls.GetNodeStatus(), _INSTALL_POLL_SECONDS)
             return installation.result()
         finally:
             installation.cancel()

@@ -26,7 +26,7 @@ DEFAULT_PING_DELAY_SECONDS, _MAX_PING_DELAY_SECONDS = 0.1, 1.0
 PING_TIMEOUT_SECONDS = 0.1
 _DELAY_FACTOR = 2
 _MIN_BYTES_PER_SECOND = 2**21
-_TRANSFER_TIMEOUT_SECONDS = 1.0
+_TRANSFER_TIMEOUT_SECONDS, _MAX_TRANSFER_ATTEMPT_COUNT = 1.0, 3
 # A firewall may have dropped a connection whose calls get no byte. It is pinged after this long,
 # and after as long again a second connection is dialed, which replaces it if it is still silent.
 _REPLACEMENT_STEP_SECONDS = 1.25
@@ -189,10 +189,33 @@ class Endpoint:
             async with asyncio.timeout(timeout_seconds):
                 return call.decode_reply(await self.send_call(encode(call)))
         except TimeoutError:
-            problem = "did not answer" if self.is_connected else "accepted no connection"
-            raise UnavailableError(
-                f"{self.address} {problem} within {timeout_seconds:g} s"
-            ) from None
+            raise self._build_timeout_error(timeout_seconds) from None
+
+    async def transfer(self, call: Call[Reply], timeout_seconds: float) -> Reply:
+        """Make a call of a long upload, which the loss of a connection should not end.
+
+        The call is repeated on a new connection, and does not time out while its bytes move.
+        """
+        loop, body = asyncio.get_running_loop(), encode(call)
+        for remaining_count in reversed(range(_MAX_TRANSFER_ATTEMPT_COUNT)):
+            attempt, deadline = self.send_call(body), loop.time() + timeout_seconds
+            connection = self._connection if self.is_connected else None
+            try:
+                while not attempt.done() and loop.time() < deadline:
+                    await asyncio.wait([attempt], timeout=deadline - loop.time())
+                    deadline = max(deadline, self.get_transfer_expiry_time())
+            finally:
+                is_late = attempt.cancel()
+            if is_late:
+                raise self._build_timeout_error(timeout_seconds)
+            is_lost = attempt.exception() and connection and connection.is_closed
+            if not (is_lost and remaining_count):
+                break
+        return call.decode_reply(attempt.result())
+
+    def _build_timeout_error(self, timeout_seconds: float) -> UnavailableError:
+        problem = "did not answer" if self.is_connected else "accepted no connection"
+        return UnavailableError(f"{self.address} {problem} within {timeout_seconds:g} s")
 
     def watch_silence(
         self, ping_delay_seconds: float = DEFAULT_PING_DELAY_SECONDS
