@@ -14,7 +14,7 @@ import time
 import msgspec
 import uvloop
 
-from riverbend.consensus import log_storage, snapshots
+from riverbend.consensus import log_storage, snapshots, speed_meter
 from riverbend.consensus.records import Entry
 from riverbend.consensus.replica import Replica
 from riverbend.system.configuration import Member, NodeConfig
@@ -116,6 +116,9 @@ class Commands:
             return lambda descriptor: (time.sleep(delay_seconds), sync(descriptor))
 
         os.fsync, os.fdatasync = add_delay(os.fsync), add_delay(os.fdatasync)
+
+    async def slow_processor(self, factor):
+        speed_meter._ITERATION_COUNT *= factor
 
     async def delay_applies(self, delay_seconds):
         apply = self.store.apply

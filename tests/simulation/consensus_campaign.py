@@ -115,7 +115,7 @@ def report_seed(seed):
         raise
 
 
-def run_seed(seed):
+def run_seed(seed, compares_speeds=False):
     """Run one simulation, and return its path counts."""
     simulation = Simulation(seed)
     choose = simulation.random.choice
@@ -126,6 +126,7 @@ def run_seed(seed):
             simulation, "node", member_count, lambda _: KeyValueStore(), choose([3, 20, 1000])
         )
         group.subscribed_names = {name for name in group.replicas if simulation.draw_chance(0.5)}
+        group.compares_speeds = compares_speeds
         randomize_network(simulation)
         faults = FaultInjector(group, choose([0.15, 0.4, 1.0]), simulation.draw_chance(0.3))
         workload = Workload(group, choose([0.05, 0.2]))

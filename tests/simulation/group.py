@@ -32,6 +32,7 @@ class SimulatedGroup:
         self.snapshot_interval = snapshot_interval
         # The names of the replicas that have a subscriber whenever they run.
         self.subscribed_names = set()
+        self.compares_speeds = False
         self.checker = SafetyChecker(self)
         members = tuple(
             self._create_member(number + 1, number >= member_count)

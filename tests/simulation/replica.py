@@ -4,13 +4,14 @@ import contextlib
 import math
 
 from riverbend.consensus.database import open_memory_database
+from riverbend.consensus.messages import Speed
 from riverbend.consensus.node import ConsensusNode
 from riverbend.consensus.records import DiskStatus
 from riverbend.consensus.state_machine import WriteBackState
 from riverbend.system.errors import UnavailableError
 from tests.simulation.disk import Disk
 
-SYNC_SECONDS = 0.002
+SYNC_SECONDS, FIXED_WORK_SECONDS = 0.002, 0.01
 
 
 class SimulatedCrashError(BaseException):
@@ -34,6 +35,11 @@ class SimulatedReplica:
         # The same for a hub replica's blobs, which it repairs after it has recovered.
         self.has_lost_blobs = False
         self.sync_seconds = SYNC_SECONDS
+        # Returns the duration of a speed probe's fixed work.
+        self.draw_work_seconds = lambda: (
+            FIXED_WORK_SECONDS * (1 + group.simulation.random.random() / 4)
+        )
+        self.core_wait_seconds, self.cores_id = 0.0, name.encode()
         self.clock_offset_seconds = 1_800_000_000
         self.node = self.state_machine = self.database = None
         self.on_start = self.on_crash = None
@@ -108,6 +114,7 @@ class SimulatedReplica:
             simulation.random.random,
             lambda: self.clock_offset_seconds + simulation.now,
         )
+        self.node.core.speeds.is_enabled = self._group.compares_speeds
         if self.name in self._group.subscribed_names:
             self.node.add_subscriber()
         disk_status = self.node.core.disk_status.name.lower()
@@ -240,6 +247,11 @@ class SimulatedReplica:
         if target := effects.probe_target:
             deliver = self._group.replicas[target].receive_probe
             self._simulation.network.send(self.name, target, deliver, None)
+        if effects.speed_probe:
+            self._measure_speed(effects.speed_probe)
+        if node.core.speeds.outcome:
+            node.core.speeds.outcome = None
+            self._simulation.path_counts["slow leader"] += 1
         if effects.snapshot_source and not self._is_fetching:
             self._is_fetching = True
             delay_seconds = self._simulation.random.expovariate(5)
@@ -257,6 +269,18 @@ class SimulatedReplica:
             self._notify("on_role_change")
         if has_applied:
             self._notify("on_applied")
+
+    def _measure_speed(self, probe):
+        random = self._simulation.random.random
+        work_seconds, sync_seconds = self.draw_work_seconds(), self.sync_seconds * (0.5 + random())
+        if probe.forces_sync:
+            self.schedule(0, self.node.core.request_write)
+        delay_seconds = max(
+            0.06 * random() + work_seconds, min(sync_seconds, 0.3) * probe.forces_sync
+        )
+        send_report = self.node.core.speeds.send_report
+        speed = Speed(work_seconds, sync_seconds, self.core_wait_seconds, self.cores_id)
+        self.schedule(delay_seconds, send_report, probe, speed)
 
     def _apply_entries(self):
         node = self.node

@@ -26,6 +26,7 @@ from riverbend.consensus.records import (
     RecordedMembership,
     SnapshotInfo,
 )
+from riverbend.consensus.speed_comparison import SpeedComparison
 from riverbend.system.configuration import Member
 
 # A running voter counts as having the most complete log until it requests a vote.
@@ -69,6 +70,7 @@ class RaftCore(RaftState):
         # The leader that the driver should probe. The driver clears it.
         self.probe_target: str | None = None
         self._probe = LeaderProbe(clock)
+        self.speeds = SpeedComparison(self)
         # The log equals the current leader's through this index.
         self._verified_index = 0
         # The commit index in the last heartbeat, which the log may not have reached.
@@ -244,6 +246,7 @@ class RaftCore(RaftState):
             if not self.leadership.has_quorum():
                 self.leadership = self.leader = None
                 self._restart_election_timer()
+            self._compare_speeds()
         elif now >= self._get_campaign_time():
             self._start_pre_vote()
         elif now >= self._get_probe_time():
@@ -252,6 +255,13 @@ class RaftCore(RaftState):
             else:
                 self._probe.is_overdue = True
                 self._schedule_first_campaign()
+
+    def _compare_speeds(self) -> None:
+        leadership = self.leadership
+        if not self.speeds.is_enabled or not leadership or leadership.is_transferring():
+            return
+        if successor := self.speeds.choose_successor(leadership.get_successors()):
+            leadership.start_transfer(successor)
 
     def handle_probe_response(self, name: str) -> None:
         """Record that the leader's process runs. Only a heartbeat shows that it still leads."""
@@ -489,6 +499,9 @@ class RaftCore(RaftState):
                 self._handle_vote_request(sender, message)
         elif isinstance(message, messages.VoteResponse):
             self._handle_vote_response(sender, message)
+        elif isinstance(message, messages.SpeedReport):
+            self.speeds.handle_report(sender, message)
+            self._compare_speeds()
         elif self.leadership:
             self.leadership.handle_message(sender, message)
         else:
@@ -508,6 +521,8 @@ class RaftCore(RaftState):
             self._send_after_sync(sender, messages.HeartbeatResponse(0))
         elif isinstance(message, messages.TimeoutNow) and self.name in self.voter_names:
             self._start_election(None)
+        elif isinstance(message, messages.SpeedProbe):
+            self.speeds.handle_probe(sender, message)
         elif isinstance(message, messages.Diverged):
             raise DivergedError
 

@@ -480,6 +480,10 @@ class Leadership:
             self._transfer_deadline = self._core.clock.now + CONTACT_TIMEOUT_SECONDS
             self._has_sent_timeout_now = False
 
+    def is_transferring(self) -> bool:
+        """Return whether a transfer is in progress."""
+        return self._transfer_deadline is not None
+
     def get_successors(self) -> list[str]:
         """Return the names of the followers that could take over."""
         return [name for name, item in self._get_active_voters().items() if self.is_reachable(item)]

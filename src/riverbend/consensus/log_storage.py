@@ -20,6 +20,7 @@ import msgspec
 from riverbend.consensus import files
 from riverbend.consensus.files import DamagedStorageError
 from riverbend.consensus.records import Entry, WriteBatch
+from riverbend.consensus.speed_meter import SyncTimer
 from riverbend.system.files import replace_file, sync_path
 
 SEGMENT_BYTES = 8 * 2**20
@@ -114,6 +115,7 @@ class LogStorage:
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
+        self.sync_timer = SyncTimer()
         self._segments: list[_Segment] = []
         self._records = _RecordIndex()
         self._last_read: tuple[tuple[int, ...], list[Entry]] | None = None
@@ -180,7 +182,8 @@ class LogStorage:
             padding = bytes(-end_offset % _ALLOCATION_BYTES)
             self._allocated_size = end_offset + len(padding)
         files.write_fully(self._descriptor, b"".join((header, payload, padding)), segment.size)
-        os.fdatasync(self._descriptor)
+        with self.sync_timer.time_sync():
+            os.fdatasync(self._descriptor)
         return self._extend_segment(segment, batch, len(payload), digest)
 
     def _create_segment(self, number: int) -> _Segment:

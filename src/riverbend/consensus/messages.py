@@ -159,6 +159,31 @@ class Keepalive(Message, tag=18):
     """Shows that the leader runs, when it has nothing else to send. It has no response."""
 
 
+class SpeedProbe(Message, tag=19):
+    """Asks for a SpeedReport. Without forces_sync, that describes the log's recent syncs."""
+
+    round_number: int
+    forces_sync: bool
+
+
+class Speed(msgspec.Struct, array_like=True, frozen=True):
+    """The durations of fixed work, without its waits for a core, and of a sync."""
+
+    work_seconds: float
+    sync_seconds: float
+    # Those waits, or None if a scan may have caused them.
+    wait_seconds: float | None = None
+    # Equal for replicas that compete for the same cores on the same terms.
+    cores_id: bytes = b""
+
+
+class SpeedReport(Message, tag=20):
+    """speed is None if the sender must not take over."""
+
+    round_number: int
+    speed: Speed | None
+
+
 AnyMessage = (
     VoteRequest
     | VoteResponse
@@ -178,4 +203,6 @@ AnyMessage = (
     | MembershipResponse
     | Subscribe
     | Keepalive
+    | SpeedProbe
+    | SpeedReport
 )

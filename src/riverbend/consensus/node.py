@@ -56,6 +56,8 @@ class Effects:
     snapshot_source: str | None
     # The leader to probe. Its response is passed to core.handle_probe_response.
     probe_target: str | None
+    # What to measure for core.speeds.send_report.
+    speed_probe: messages.SpeedProbe | None
     # True if flush must be called again without a further event.
     has_more: bool
 
@@ -253,10 +255,15 @@ class ConsensusNode:
         self._update_tick_time()
         self.measure_lag_seconds()
         effects = Effects(
-            core.outbox, core.take_write_batch(), core.snapshot_source, core.probe_target, has_more
+            core.outbox,
+            core.take_write_batch(),
+            core.snapshot_source,
+            core.probe_target,
+            core.speeds.probe,
+            has_more,
         )
         core.outbox = []
-        core.snapshot_source = core.probe_target = None
+        core.snapshot_source = core.probe_target = core.speeds.probe = None
         return effects
 
     def _update_tick_time(self) -> None:

@@ -29,6 +29,7 @@ from riverbend.consensus.peers import (
 from riverbend.consensus.records import DiskStatus
 from riverbend.consensus.requests import Completion
 from riverbend.consensus.snapshots import SnapshotManager
+from riverbend.consensus.speed_meter import SpeedMeter
 from riverbend.consensus.state_machine import StateMachine
 from riverbend.consensus.status import build_status, get_role
 from riverbend.consensus.storage import Storage
@@ -64,6 +65,7 @@ class Replica:
     _node: ConsensusNode
     _snapshots: SnapshotManager
     _log_writer: LogWriter
+    _speed_meter: SpeedMeter
 
     def __init__(
         self, config: NodeConfig, credentials: Credentials, state_machine: StateMachine
@@ -76,6 +78,8 @@ class Replica:
         self.on_members_change: Callable[[], None] | None = None
         # Called after a snapshot has replaced the applied state.
         self.on_restored: Callable[[], None] | None = None
+        # Returns whether a scan may have run on this machine since the given monotonic time.
+        self.has_scanned_since: Callable[[float], bool] = lambda _: False
         self._config = config
         self._state_machine = state_machine
         witness = Witness(Path(config.witness_directory), config.group, config.name)
@@ -95,6 +99,7 @@ class Replica:
         self._checkpoint_task: asyncio.Task[None] | None = None
         self._membership_task: asyncio.Task[None] | None = None
         self._fetch_task: asyncio.Task[None] | None = None
+        self._speed_task: asyncio.Task[None] | None = None
         self._timer = Timer(self._handle_timer)
         self._timer_time: float | None = None
         self._is_running = False
@@ -141,6 +146,11 @@ class Replica:
             raise
         on_synced = partial(self._handle_event, self._node.core.handle_synced)
         self._log_writer = LogWriter(self._storage, on_synced, self._exit_process)
+        request_sync = partial(self._handle_event, self._node.core.request_write)
+        self._speed_meter = SpeedMeter(
+            self._storage.log.sync_timer, request_sync, self.has_scanned_since
+        )
+        self._node.core.speeds.is_enabled = True
         self._is_running = True
         self._advance_clock()
         self._flush()
@@ -405,7 +415,7 @@ class Replica:
     def _advance_clock(self) -> None:
         self._node.clock.advance(time.monotonic())
 
-    def _handle_event(self, handler: Callable[..., None], *arguments: object) -> None:
+    def _handle_event(self, handler: Callable[..., object], *arguments: object) -> None:
         if not self._is_running:
             return
         self._advance_clock()
@@ -484,10 +494,17 @@ class Replica:
             self._log_writer.submit_batch(effects.write_batch)
         if effects.probe_target:
             self._network.send_probe(effects.probe_target)
+        if effects.speed_probe and (not self._speed_task or self._speed_task.done()):
+            self._speed_task = self._start_task(self._measure_speed(effects.speed_probe))
         if node.tick_time != self._timer_time:
             self._timer_time = node.tick_time
             self._timer.reschedule_after(node.tick_time - time.monotonic())
         return effects.has_more
+
+    async def _measure_speed(self, probe: messages.SpeedProbe) -> None:
+        core = self._node.core
+        speed = await self._speed_meter.measure_speed(bool(core.leadership), probe.forces_sync)
+        self._handle_event(core.speeds.send_report, probe, speed)
 
     def _start_checkpoint_if_due(self) -> None:
         is_idle = not self._checkpoint_task or self._checkpoint_task.done()
@@ -511,6 +528,9 @@ class Replica:
 
     def _report_role(self) -> None:
         core = self._node.core
+        if core.speeds.outcome:
+            measures, core.speeds.outcome = core.speeds.outcome, None
+            _logger.warning("handing over to a faster replica", extra=measures)
         role = (self._node.is_leader, self._node.is_active, core.leader)
         if role != self._reported_role:
             self._reported_role = role

@@ -1,0 +1,37 @@
+# Handing over from a slow leader
+
+## Problem
+
+On separate machines, other tenants took 28 to 55% of the hub leader's time. The burst in which that leader was killed was the
+fastest of all, at 1.88 s. Raft replaces only a silent leader.
+
+## The signal
+
+| Option | Why not |
+|---|---|
+| Commit latency, or the lateness of the leader's timers | Only the leader has the load, so it always looks slower than its followers. |
+| Queue lengths or scan times | They depend on patients, and the hub sees each change of a hospital's leader. |
+| Steal time from `/proc/stat` | It misses throttling, a slow core and a slow disk. |
+| A sync of a scratch file | It needs no log record, but is not the operation that a commit waits for, and its errors need their own handling. |
+| Fixed work in a child process | It avoids the interpreter lock, but not everything that slows a replica slows its child. |
+| **The same fixed work in a thread of each voter, and the log's own sync** | Kept. |
+
+The work is one call of PBKDF2, which releases the interpreter lock. Taking the lock back can cost 5 ms behind a busy event loop, so a
+leader subtracts what its loop can explain. The work costs about 0.7% of a core per replica while the log is in use.
+
+At a hospital, waits for a core and even CPU time depend on scans. Measuring only between runs would leave a busy hospital on a slow disk.
+So a replica with a job subtracts its waits, from the scheduler's counters, and reports the CPU time of its last idle measurement.
+What remains is indirect. A hypervisor may preempt a busier guest more, and waits of the leader's event loop are subtracted in full, which can postpone a
+handover that a real fault justifies.
+
+## The decision
+
+The first rule had one score per follower, and denied a win if the follower was 1.7 times slower in the other part in that round. With syncs that vary by 50%,
+that noise cancelled real wins: in the simulator, the slowest of 20 handovers took 5.9 to 8.6 s, and with five voters one had not happened after 6 s. Now each part has its own
+score, and the other part is compared by its median at the end. All 80 simulated handovers then took 2 to 5 s.
+
+The first rule for waits caused one needless handover in about six minutes, in a hospital whose replicas shared 32 cores with a load average of 110 to 290. The cause was not traced, but the rule had two biases.
+A leader without a job counted its waits against a follower with a job, which did not. And Linux's autogroups give a busier process's threads less of the same cores. Waits now count only if
+both replicas report them, and only between different sets of cores.
+
+If leading is itself what slows a machine, as when gateways fill its cores, each successor loses in its turn. The doubling backoff bounds that to 18 handovers in 1,000 simulated seconds, and then to three an hour.
