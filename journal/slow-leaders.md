@@ -35,3 +35,16 @@ A leader without a job counted its waits against a follower with a job, which di
 both replicas report them, and only between different sets of cores.
 
 If leading is itself what slows a machine, as when gateways fill its cores, each successor loses in its turn. The doubling backoff bounds that to 18 handovers in 1,000 simulated seconds, and then to three an hour.
+
+## On real processes
+
+A hub and one hospital, with three replicas each, ran on 32 cores that other work kept at a load average of 130 to 300. Without a fault, 15 minutes with 4,085 runs had no handover.
+Then each leader in turn was stopped for two thirds of every period, once per case:
+
+| Period | Hub | Hospital |
+|---|---|---|
+| 90 ms | 4.7 s | 3.5 s |
+| 30 ms | 16.5 s | none in 20 s |
+| 15 ms | none in 20 s | none in 20 s |
+
+On that machine, the fixed work already waited for a core two to five times as long as it ran, so short stops changed little. The short periods, and separate machines, remain to be measured without such load.
