@@ -38,7 +38,7 @@ If leading is itself what slows a machine, as when gateways fill its cores, each
 
 ## On real processes
 
-A hub and one hospital, with three replicas each, ran on 32 cores that other work kept at a load average of 130 to 300. Without a fault, 15 minutes with 4,085 runs had no handover.
+A hub and one hospital, with three replicas each, ran on 32 cores that other work kept at a load average of 120 to 300. Without a fault, 15 minutes with 4,085 runs had no handover.
 Then each leader in turn was stopped for two thirds of every period, once per case:
 
 | Period | Hub | Hospital |

@@ -90,7 +90,7 @@ class SyncTimer:
     """Written by the log's thread, and read by the event loop."""
 
     def __init__(self) -> None:
-        self.timings = (_Timing(0.0),)
+        self.timings: tuple[_Timing, ...] = (_Timing(0.0),)
         self.start_time: float | None = None
         # While this is set, a sync also reads the scheduler's counters. The sync then clears it.
         self.is_requested = False
