@@ -132,6 +132,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Exports with two readings](import-ambiguity.md)
 - [An import on every core](import-speed.md)
 - [Import and the snapshot writer](import.md)
+- [Code lists and cohorts](cohorts.md)
 - [Storing a dataset of several tables](several-tables-storage.md)
 - [Synthetic data](synthetic-data.md)
 

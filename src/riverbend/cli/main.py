@@ -34,6 +34,7 @@ COMMANDS = {
     "catalog": "Query published catalogs, at no charge and without an approval.",
     "library": "List the requests that every researcher may run; submit the starter set.",
     "model": "Fit regression models.",
+    "cohort": "Convert a cohort definition from ATLAS to SQL.",
     "dataset": "Import datasets; show budgets, ledgers and policies.",
     "console": "Serve your web console on this machine.",
     "audit": "Export a ledger or a result, and verify an export offline.",

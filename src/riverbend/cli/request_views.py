@@ -120,6 +120,7 @@ def print_request(
             Code("SQL", request.sql),
             Section("Declarations", list_declarations(draft.statistic)),
             Section("Release", review.summary),
+            *(Section(heading, lines) for heading, lines in review.codes.items()),
             build_noise_section(estimate_run_errors(draft, release)),
             Section("Warnings", review.warnings),
             Table(rows, ["dataset", "budget_remaining", "decision", "data_owner", "reason"]),

@@ -78,6 +78,8 @@ class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
     costs: list[RunCost] = []
     # The columns that an estimator would refuse.
     estimator_notes: list[str] = []
+    # As in Review.
+    codes: dict[str, list[str]] = {}
     # What max_rows_per_patient can cut off, and the limit that the datasets' row histogram advises.
     row_limit_advice: list[str] = []
     advised_max_rows: int | None = None
@@ -126,6 +128,7 @@ class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
             build_noise_section(self.errors),
             Section("Cohort size", [self.cohort_size.describe_need()] if self.cohort_size else []),
             Section("Release", self.summary),
+            *(Section(heading, lines) for heading, lines in self.codes.items()),
         ]
 
     def _repr_html_(self) -> str:
@@ -201,6 +204,7 @@ def check_draft(
     """Return the cost and expected error of draft, or raise InvalidRequestError."""
     from riverbend.client.estimator_checks import list_estimator_notes, list_estimator_warnings
     from riverbend.client.synthetic_checks import list_synthetic_warnings
+    from riverbend.cohorts.names import describe_codes
     from riverbend.query.compiler import compile_statistic
 
     draft = model_checks.complete_draft(draft, schema)
@@ -226,6 +230,7 @@ def check_draft(
         errors=model_checks.estimate_run_errors(draft, release),
         cohort_size=model_checks.estimate_needed_size(draft, release),
         summary=review.summary,
+        codes=describe_codes(plan, draft.statistic),
         warnings=warnings,
         executor="duckdb" if plan.duckdb_reason else "kernels",
         fallback_reason=plan.duckdb_reason,

@@ -9,7 +9,7 @@ import tomli_w
 from riverbend.client.base import BaseClient
 from riverbend.client.models import Request
 from riverbend.model.epsilon import format_epsilon, to_decimal
-from riverbend.model.request_file import ALL_RESEARCHERS, RequestDraft
+from riverbend.model.request_file import ALL_RESEARCHERS, RequestDraft, format_named_tables
 from riverbend.model.scalars import Scalar, format_scalar, parse_scalar
 from riverbend.model.statistic import KeyDomain, ParameterDomain
 from riverbend.views.requests import list_declarations
@@ -103,6 +103,7 @@ def format_revised_request(draft: RequestDraft) -> str:
         },
         "keys": {name: _convert_key(key) for name, key in statistic.keys.items()},
         "weights": statistic.weights,
+        **format_named_tables(statistic.cohorts or {}, statistic.code_lists or {}),
     }
     if model := statistic.model:
         fields["model"] = {

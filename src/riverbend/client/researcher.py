@@ -27,7 +27,6 @@ from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.request_file import (
     RequestDraft,
     RequestSource,
-    load_request_draft,
     parse_dataset_names,
 )
 from riverbend.model.schema import Schema
@@ -77,7 +76,9 @@ class ResearcherClient(RunSender):
         return asyncio.Lock()
 
     async def _load_draft(self, source: RequestSource) -> tuple[RequestDraft, dict[str, Schema]]:
-        draft = load_request_draft(source)
+        from riverbend.cohorts.expansion import load_expanded_draft
+
+        draft = await asyncio.to_thread(load_expanded_draft, source)
         schemas = await self._load_schemas(draft)
         return complete_draft(draft, schemas[draft.datasets[0]]), schemas
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from riverbend.aggregator.description import describe_release
 from riverbend.client.model_checks import describe_analysis, describe_model
 from riverbend.client.models import Dataset, Request
+from riverbend.cohorts.names import describe_codes
 from riverbend.model.release import CellTable, ReleaseSpec
 from riverbend.model.schema import Column, Schema
 from riverbend.model.statistic import RESUBMIT_ADVICE, STATISTIC_VERSION, ParameterDomain, Statistic
@@ -28,6 +29,8 @@ class Review(NamedTuple):
     summary: list[str]
     warnings: list[str]
     columns_read: tuple[str, ...] = ()
+    # By heading, a line with the name of each code that the SQL tests.
+    codes: Mapping[str, list[str]] = {}
 
 
 def review_request(request: Request, datasets: Sequence[Dataset], hospital: str) -> Review:
@@ -47,6 +50,9 @@ def review_request(request: Request, datasets: Sequence[Dataset], hospital: str)
     review = _review_encoded(encode(statistic), encode(dataset.schema))
     if dataset.name in changed_names:
         review = review._replace(summary=["Nothing with the present schemas."])
+    elif review.columns_read:
+        plan = _compile_encoded(encode(statistic), encode(dataset.schema))
+        review = review._replace(codes=describe_codes(plan, statistic))
     review = add_other_warnings(review, statistic, dataset.schema, schemas)
     review.warnings.extend(
         f"The schema of {name} now gives other keys, bounds or types than the request has, so "

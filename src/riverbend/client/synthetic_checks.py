@@ -60,7 +60,9 @@ def open_synthetic_snapshot(schema: Schema, row_count: int = _ROW_COUNT) -> Iter
 
 def list_synthetic_warnings(statistic: Statistic, schema: Schema) -> list[str]:
     """Return what matches no synthetic row, and the doubts about a declared life table."""
-    has_text = "'" in statistic.sql or any(key.type == "text" for key in statistic.keys.values())
+    has_text = any("'" in sql for sql in (statistic.sql, *(statistic.cohorts or {}).values()))
+    has_text |= any(key.type == "text" for key in statistic.keys.values())
+    has_text |= any(isinstance(codes[0], str) for codes in (statistic.code_lists or {}).values())
     if statistic.model or not (has_text or statistic.analysis):
         return []
     with open_synthetic_snapshot(schema) as snapshot:

@@ -8,7 +8,7 @@ from riverbend.client.models import Dataset
 from riverbend.client.request_text import format_revised_request
 from riverbend.client.source_lines import convert_sql_line
 from riverbend.console.pages import Notice, Page
-from riverbend.model.request_file import parse_request_text
+from riverbend.model.request_file import load_request_draft, parse_request_text
 from riverbend.model.schema import Column, Schema
 from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.system.text import parse_assignments
@@ -70,6 +70,8 @@ async def process_draft(request: web.Request) -> web.Response:
     }
     try:
         fields = parse_request_text(draft["source"])
+        # This refuses paths, so that a browser cannot make the console read its machine's files.
+        load_request_draft(fields)
         if form.get("action") == "submit":
             submitted = await page.client.submit_request(fields)
             return page.build_redirect(f"requests/{submitted.id}", _build_notice(submitted.state))

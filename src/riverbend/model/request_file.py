@@ -5,7 +5,7 @@ import numbers
 import os
 import re
 import unicodedata
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from decimal import Decimal
 from pathlib import Path
 from typing import Any, Literal
@@ -30,11 +30,13 @@ from riverbend.model.scalars import (
 )
 from riverbend.model.statistic import (
     CALENDAR_STEPS,
+    MAX_CODE_COUNT,
     MAX_DOMAIN_VALUES,
     MAX_LIST_ITEMS,
     MAX_ROWS_PER_PATIENT,
     STATISTIC_VERSION,
     Bounds,
+    Code,
     KeyDomain,
     ParameterDomain,
     Statistic,
@@ -56,6 +58,7 @@ MAX_REVISION = 10**9
 DEFAULT_DECIMAL_SCALE = 4
 ALL_RESEARCHERS = "all"
 
+_FILE_ADVICE = "only `riverbend request submit` and Python read files"
 _NAME = r"[A-Za-z0-9][A-Za-z0-9._@-]{0,63}"
 _MEMBER_PATTERN = re.compile(_NAME)
 _DATASET_PATTERN = re.compile(f"{_NAME}/{_NAME}")
@@ -90,12 +93,17 @@ _OPTIONAL_KEYS = (
     "noise",
     "max_row_norm",
     "model",
+    "code_lists",
+    "cohorts",
+    "vocabulary",
     *ANALYSIS_TYPES,
     *TERM_KEYS,
     *_SECTIONS,
 )
 
 RequestSource = str | os.PathLike[str] | Mapping[str, object]
+# Replaces the files that a request names, relative to a directory, by their content.
+FileExpander = Callable[[Mapping[str, object], Path], Mapping[str, object]]
 
 
 class RequestDraft(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -128,17 +136,20 @@ class RequestDraft(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         return {key: value for key in TERM_KEYS if (value := getattr(self, key))}
 
 
-def load_request_draft(source: RequestSource) -> RequestDraft:
+def load_request_draft(
+    source: RequestSource, expand_files: FileExpander = lambda fields, _: fields
+) -> RequestDraft:
     """Return the validated draft of a TOML file, or of a mapping with the same keys."""
     if isinstance(source, Mapping):
-        return _parse_draft(source)
+        return _parse_draft(expand_files(source, Path()))
     if not isinstance(source, str | os.PathLike) or "\n" in str(source):
         raise InvalidRequestError(
             f"a request is the path of a file or a dict, got {quote_value(source)}"
         )
     try:
-        text = read_text(Path(source).expanduser(), MAX_REQUEST_BYTES)
-        return _parse_draft(parse_request_text(text))
+        path = Path(source).expanduser()
+        fields = parse_request_text(read_text(path, MAX_REQUEST_BYTES))
+        return _parse_draft(expand_files(fields, path.parent))
     except InvalidRequestError as error:
         raise InvalidRequestError(f"{escape_for_terminal(str(source))}: {error}") from None
 
@@ -221,9 +232,9 @@ def parse_request_text(text: str) -> Mapping[str, object]:
 
 
 def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
-    table = _parse_table(source, "the request")
+    table = parse_table(source, "the request")
     for section in (*_SECTIONS, "model", *ANALYSIS_TYPES):
-        for key, value in _parse_table(table.get(section, {}), section).items():
+        for key, value in parse_table(table.get(section, {}), section).items():
             # Only [weights] takes a scalar, where a column with such a name needs another alias.
             is_optional = key in _OPTIONAL_KEYS and isinstance(
                 value, numbers.Number | str | datetime.date
@@ -235,10 +246,14 @@ def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
     if table.keys() & {"model", *ANALYSIS_TYPES}:
         # The compiler lowers this to 1, and refuses SQL that can give a patient a second row.
         table.setdefault("max_rows_per_patient", MAX_ROWS_PER_PATIENT)
-    _check_keys(table, "the request", _REQUIRED_KEYS, _OPTIONAL_KEYS)
+    check_keys(table, "the request", _REQUIRED_KEYS, _OPTIONAL_KEYS)
     parameters, bounds, keys, weights = (
-        sorted(_parse_table(table.get(section, {}), section).items()) for section in _SECTIONS
+        sorted(parse_table(table.get(section, {}), section).items()) for section in _SECTIONS
     )
+    if "vocabulary" in table:
+        raise InvalidRequestError(f"the request names a vocabulary; {_FILE_ADVICE}")
+    code_lists = _parse_named_tables(table, "code_lists", "codes")
+    cohorts = _parse_named_tables(table, "cohorts", "sql")
     statistic = Statistic(
         sql=_parse_string(table["sql"], "sql"),
         max_rows_per_patient=parse_integer(table["max_rows_per_patient"], "max_rows_per_patient"),
@@ -251,6 +266,8 @@ def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
         max_row_norm=_parse_row_norm(table.get("max_row_norm")),
         model=_parse_model(table["model"]) if "model" in table else UNSET,
         analysis=_parse_analysis(table),
+        code_lists={name: _parse_codes(*entry) for name, entry in code_lists.items()} or UNSET,
+        cohorts={name: _parse_string(*entry) for name, entry in cohorts.items()} or UNSET,
     )
     collaborators = _parse_collaborators(table.get("collaborators", ()))
     draft = RequestDraft(
@@ -269,9 +286,43 @@ def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
     return draft
 
 
+def format_named_tables(
+    cohorts: Mapping[str, str], code_lists: Mapping[str, Sequence[Code]]
+) -> dict[str, dict[str, object]]:
+    """Return the sections of a request file that hold the SQL of cohorts, and code_lists."""
+    return {
+        "cohorts": {name: {"sql": f"{sql}\n"} for name, sql in cohorts.items()},
+        "code_lists": {name: {"codes": codes} for name, codes in code_lists.items()},
+    }
+
+
+def _parse_named_tables(
+    request: Mapping[str, object], section: str, key: str
+) -> dict[str, tuple[object, str]]:
+    """Return, for each entry of section, the value of its only key and that key's full name."""
+    entries = {}
+    for name, value in sorted(parse_table(request.get(section, {}), section).items()):
+        label = f"{section}.{escape_for_terminal(name)}"
+        table = parse_table(value, label)
+        if "file" in table:
+            raise InvalidRequestError(f"{label} names a file; {_FILE_ADVICE}. Here, give its {key}")
+        check_keys(table, label, [], ["file", key])
+        if not table:
+            raise InvalidRequestError(f"{label} lacks file or {key}")
+        entries[name] = table[key], f"{label}.{key}"
+    return entries
+
+
+def _parse_codes(value: object, name: str) -> tuple[Code, ...]:
+    items = _parse_array(value, name, MAX_CODE_COUNT)
+    if any(isinstance(item, str) for item in items):
+        return tuple(sorted({_parse_prose(item, f"each item of {name}") for item in items}))
+    return tuple(sorted({parse_integer(item, f"each item of {name}") for item in items}))
+
+
 def _parse_model(value: object) -> Model:
-    table = _parse_table(value, "model")
-    _check_keys(table, "model", ["family", "formula"], ["rounds", "stop_early"])
+    table = parse_table(value, "model")
+    check_keys(table, "model", ["family", "formula"], ["rounds", "stop_early"])
     name = _parse_string(table["family"], "model.family").lower()
     if (family := next((item for item in FAMILIES if item == name), None)) is None:
         raise InvalidRequestError(
@@ -294,10 +345,10 @@ def _parse_analysis(request: Mapping[str, object]) -> Analysis | UnsetType:
     if len(sections) > 1:
         raise InvalidRequestError(f"a request can have only one of [{'] and ['.join(sections)}]")
     [section] = sections
-    table = _parse_table(request[section], section)
+    table = parse_table(request[section], section)
     fields = msgspec.structs.fields(ANALYSIS_TYPES[section])
     optional_keys = [item.name for item in fields if not item.required]
-    _check_keys(table, section, [item.name for item in fields if item.required], optional_keys)
+    check_keys(table, section, [item.name for item in fields if item.required], optional_keys)
     values: dict[str, Any] = {}
     for item in (item for item in fields if item.name in table):
         value, label = table[item.name], f"{section}.{item.name}"
@@ -354,15 +405,17 @@ def _parse_terms(table: Mapping[str, object]) -> dict[str, Scalar]:
     return {key: value for key, value in terms.items() if value}
 
 
-def _parse_table(value: object, name: str) -> dict[str, object]:
+def parse_table(value: object, name: str) -> dict[str, object]:
+    """Return the entries of the table value that are not None. name is for the error."""
     if not isinstance(value, Mapping) or not all(isinstance(key, str) for key in value):
         raise InvalidRequestError(f"{name} must be a table, got {quote_value(value)}")
     return {key: item for key, item in value.items() if item is not None}
 
 
-def _check_keys(
+def check_keys(
     table: Mapping[str, object], name: str, required: Sequence[str], optional: Sequence[str]
 ) -> None:
+    """Refuse a table that lacks a required key, or has one that is not listed."""
     valid_keys = [*required, *optional]
     for key in table:
         if key not in valid_keys:
@@ -439,8 +492,8 @@ def _parse_parameter_type(value: object, name: str) -> tuple[ScalarType, bool]:
 
 def _parse_parameter(value: object, name: str) -> ParameterDomain:
     label = f"parameters.{escape_for_terminal(name)}"
-    table = _parse_table(value, label)
-    _check_keys(table, label, ["type"], ["min", "max", "step", "values", "scale", "max_items"])
+    table = parse_table(value, label)
+    check_keys(table, label, ["type"], ["min", "max", "step", "values", "scale", "max_items"])
     scalar_type, is_list = _parse_parameter_type(table["type"], f"{label}.type")
     if "max_items" in table and not is_list:
         raise InvalidRequestError(f"{label} has max_items, but its type is not a list")
@@ -480,8 +533,8 @@ def _infer_key_type(items: Sequence[object], name: str) -> ScalarType:
 
 def _parse_key(value: object, name: str) -> KeyDomain:
     label = f"keys.{escape_for_terminal(name)}"
-    table = _parse_table({"values": value} if isinstance(value, list | tuple) else value, label)
-    _check_keys(table, label, [], ["values", "min", "max", "step", "includes_null"])
+    table = parse_table({"values": value} if isinstance(value, list | tuple) else value, label)
+    check_keys(table, label, [], ["values", "min", "max", "step", "includes_null"])
     includes_null = parse_boolean(table.pop("includes_null", False), f"{label}.includes_null")
     if not table:
         return KeyDomain(includes_null=includes_null)

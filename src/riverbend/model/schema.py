@@ -4,12 +4,10 @@ Integer, decimal, date and Boolean values have one integer form, their *stored v
 itself, the decimal times 10**scale, the days since 1970-01-01, and 0 or 1.
 """
 
-import contextlib
 import datetime
 import functools
 import os
 import re
-from collections.abc import Iterator
 from decimal import Decimal
 from pathlib import Path
 from typing import Any, Literal
@@ -17,7 +15,7 @@ from typing import Any, Literal
 import msgspec
 
 from riverbend.model.expressions import EPOCH, MAX_DATE, MIN_DATE
-from riverbend.system.errors import InvalidRequestError
+from riverbend.system.errors import InvalidRequestError, prefix_errors
 from riverbend.system.text import is_printable, quote_value
 from riverbend.system.toml_files import find_file, read_toml_file
 
@@ -215,7 +213,7 @@ class _SchemaFile(_TableDeclaration, kw_only=True):
 def load_schema(path: str | os.PathLike[str]) -> Schema:
     """Read and validate a schema file. path may also name a shipped schema, such as "visits"."""
     file = read_toml_file(find_file(path, SCHEMA_DIRECTORY), _SchemaFile, "schema")
-    with _prefix_errors(str(path)):
+    with prefix_errors(str(path)):
         if bool(file.table) == bool(file.name) or bool(file.name) != bool(file.tables):
             raise InvalidRequestError(
                 "a schema has either `table` and [columns], or `name` and [tables.NAME.columns]"
@@ -223,7 +221,7 @@ def load_schema(path: str | os.PathLike[str]) -> Schema:
         tables = []
         for name, content in file.tables.items():
             _validate_name("table", name)
-            with _prefix_errors(f"table {name}"):
+            with prefix_errors(f"table {name}", msgspec.ValidationError):
                 declaration = msgspec.convert(content, _TableDeclaration)
                 tables.append(_parse_table(name, file.privacy_unit, declaration))
         schema = _parse_table(file.table or file.name, file.privacy_unit, file)
@@ -232,14 +230,6 @@ def load_schema(path: str | os.PathLike[str]) -> Schema:
         )
         validate_schema(schema)
     return schema
-
-
-@contextlib.contextmanager
-def _prefix_errors(prefix: str) -> Iterator[None]:
-    try:
-        yield
-    except (InvalidRequestError, msgspec.ValidationError) as error:
-        raise InvalidRequestError(f"{prefix}: {error}") from None
 
 
 def _parse_table(name: str, privacy_unit: str, declaration: _TableDeclaration) -> Schema:
@@ -275,7 +265,7 @@ def validate_schema(schema: Schema) -> None:
         raise InvalidRequestError(f"a schema has at most {MAX_TABLE_COUNT} distinct tables")
     for table in schema.tables:
         _validate_name("table", table.table)
-        with _prefix_errors(f"table {table.table}"):
+        with prefix_errors(f"table {table.table}"):
             if table.tables or table.privacy_unit != schema.privacy_unit:
                 raise InvalidRequestError("it has tables or a privacy_unit of its own")
             _validate_table(table)
@@ -305,7 +295,7 @@ def _validate_table(schema: Schema) -> None:
         raise InvalidRequestError(f"privacy_unit {unit.name} must be a non-nullable identifier")
     if schema.order_column and schema.get_column(schema.order_column).type not in _RANGE_TYPES:
         raise InvalidRequestError("order_column must be an integer, decimal or date column")
-    with _prefix_errors("tie_order"):
+    with prefix_errors("tie_order"):
         for name in schema.tie_order:
             schema.get_column(name)
     for index in schema.indexes:

@@ -8,6 +8,7 @@ import calendar
 import datetime
 import itertools
 import re
+import unicodedata
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from decimal import Decimal, localcontext
 from typing import Final, Literal, TypeVar
@@ -42,6 +43,10 @@ _MAX_FIT_PARAMETERS = 128
 MAX_DOMAIN_VALUES = 10_000
 MAX_LIST_ITEMS = 2_000
 MAX_DECLARATIONS = 128
+# In all code lists of a request.
+MAX_CODE_COUNT = 80_000
+MAX_CODE_LENGTH = 200
+MAX_COHORT_COUNT = 32
 MAX_WEIGHT = 10_000
 MAX_ROW_NORM = 1_000
 MAX_DECLARATION_NAME_LENGTH = 1_000
@@ -53,6 +58,7 @@ _STEP_DIGITS = 80
 CALENDAR_STEPS = (*_STEP_DAYS, *_STEP_MONTHS)
 
 _Number = TypeVar("_Number", int, Decimal)
+Code = int | str
 ParameterValue = Scalar | tuple[Scalar, ...]
 EncodedParameters = dict[str, str | list[str]]
 _SCALAR_TYPES: dict[type, ScalarType] = {
@@ -124,6 +130,10 @@ class Statistic(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     model: Model | msgspec.UnsetType = msgspec.UNSET
     # With an analysis, sql gives the patients' rows, and the compiler generates their aggregation.
     analysis: Analysis | msgspec.UnsetType = msgspec.UNSET
+    # Sorted concept ids or text codes, which the SQL reads as the list $name or the table name.
+    code_lists: dict[str, tuple[Code, ...]] | msgspec.UnsetType = msgspec.UNSET
+    # SELECT statements, each of which the SQL reads as the table of that name.
+    cohorts: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def own_parameters(self) -> dict[str, ParameterDomain]:
@@ -161,6 +171,7 @@ def validate_statistic(statistic: Statistic) -> None:
     check_count(len(statistic.sql), "the character count of sql", MAX_SQL_LENGTH)
     check_visible_text(statistic.sql, "sql", multiline=True)
     check_count(statistic.max_rows_per_patient, "max_rows_per_patient", MAX_ROWS_PER_PATIENT)
+    _validate_named_tables(statistic)
     own_count = len(statistic.own_parameters)
     check_count(own_count, "the number of parameters", MAX_PARAMETERS, 0)
     fit_count = len(statistic.parameters) - own_count
@@ -206,6 +217,44 @@ def validate_statistic(statistic: Statistic) -> None:
             raise InvalidRequestError(
                 f"max_row_norm must be from 1 to {MAX_ROW_NORM}, got {statistic.max_row_norm}"
             )
+
+
+def check_table_name(name: str, section: str) -> None:
+    """Raise InvalidRequestError unless name can be that of a code list or a cohort."""
+    if not _PARAMETER_NAME_PATTERN.fullmatch(name) or name.startswith("_"):
+        raise InvalidRequestError(
+            f"the name {quote_value(name)} in {section} must be an ASCII letter followed by at "
+            "most 63 letters, digits or underscores"
+        )
+
+
+def _validate_named_tables(statistic: Statistic) -> None:
+    if {} in (statistic.code_lists, statistic.cohorts):
+        raise InvalidRequestError("code_lists or cohorts is not in canonical form: it is empty")
+    code_lists, cohorts = statistic.code_lists or {}, statistic.cohorts or {}
+    check_count(len(code_lists), "the number of code_lists", MAX_DECLARATIONS, 0)
+    check_count(sum(map(len, code_lists.values())), "the number of codes", MAX_CODE_COUNT, 0)
+    check_count(len(cohorts), "the number of cohorts", MAX_COHORT_COUNT, 0)
+    for name, codes in code_lists.items():
+        check_table_name(name, "code_lists")
+        label = f"code_lists.{name}"
+        check_count(len(codes), f"the number of codes in {label}", MAX_CODE_COUNT)
+        if len(set(map(type, codes))) > 1 or list(codes) != sorted(set(codes)):
+            raise InvalidRequestError(f"{label} must be sorted, and all integers or all text")
+        for code in codes:
+            if isinstance(code, int):
+                check_count(code, f"each concept_id in {label}", 2**31 - 1, 0)
+            else:
+                check_count(len(code), f"the length of each code in {label}", MAX_CODE_LENGTH)
+                check_visible_text(code, f"a code in {label}")
+                if not unicodedata.is_normalized("NFC", code):
+                    raise InvalidRequestError(f"{label} has a code that is not in the form NFC")
+    for name, sql in cohorts.items():
+        check_table_name(name, "cohorts")
+        check_count(len(sql), f"the character count of cohorts.{name}", MAX_SQL_LENGTH)
+        check_visible_text(sql, f"cohorts.{name}", multiline=True)
+    names = (*statistic.parameters, *code_lists, *cohorts) if code_lists or cohorts else ()
+    check_distinct(map(str.lower, names), "the union of parameters, code_lists and cohorts")
 
 
 def _parse_canonical(scalar_type: ScalarType, text: object, name: str) -> Scalar:

@@ -79,8 +79,9 @@ from riverbend.query.release_equality import renumber_columns
 from riverbend.query.rewriting import list_expressions, replace_inputs
 from riverbend.query.samples import list_cutoff_components, merge_samples
 from riverbend.query.syntax.duckdb_grammar import check_duckdb_grammar
-from riverbend.query.syntax.parsing import parse_sql
+from riverbend.query.syntax.parsing import list_names, parse_sql
 from riverbend.query.weights import apply_weights
+from riverbend.system.errors import prefix_errors
 
 
 def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = True) -> Plan:
@@ -95,6 +96,9 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
     lowered, root = lower_statistic(statistic, schema)
     root, compilation, query = bind_statistic(lowered, root, schema)
     check_duckdb_grammar(statistic.sql)
+    for name, sql in (statistic.cohorts or {}).items():
+        with prefix_errors(f"cohorts.{name}"):
+            check_duckdb_grammar(sql)
     if query.level != "cells":
         raise RefusalError(
             "the result must be aggregated across patients, with COUNT, SUM, AVG, VARIANCE or a "
@@ -221,12 +225,19 @@ def bind_statistic(
 ) -> tuple[exp.Expr, Compilation, BoundQuery]:
     """Return `root` in normal form, the state of its binding, and its rows."""
     root = normalize_query(root)
-    check_table_names(root, schema)
+    declarations = Declarations(statistic)
+    cohorts = {name: normalize_query(sql.copy()) for name, sql in declarations.cohorts.items()}
+    for query in (root, *cohorts.values()):
+        check_table_names(query, schema, [*cohorts, *declarations.code_lists])
     binders = Binders(bind, bind_query, bind_subquery)
-    table_names = {table.name.lower() for table in root.find_all(exp.Table)}
-    compilation = Compilation(schema, Declarations(statistic), binders, table_names)
+    table_names = list_names([root, *cohorts.values()], exp.Table)
+    compilation = Compilation(schema, declarations, binders, table_names)
     compilation.scan_cells = scan_cells
-    return root, compilation, bind_query(root, Environment(compilation))
+    environment = Environment(compilation)
+    for name, sql in cohorts.items():
+        ctes = {**environment.ctes, name: (exp.CTE(this=sql), environment)}
+        environment = Environment(compilation, ctes)
+    return root, compilation, bind_query(root, environment)
 
 
 def _list_columns_read(aggregations: Iterable[Aggregation], schema: Schema) -> tuple[str, ...]:

@@ -46,7 +46,8 @@ _RowValue = tuple[Expression, Relation]
 def refuse_impossible_filters(statistic: Statistic, schemas: Iterable[Schema]) -> None:
     """Raise InvalidRequestError if, in all schemas, no value can pass a filter."""
     limits.raise_recursion_limit()
-    _refuse_null_comparisons(parse_sql(statistic.sql))
+    for sql in (statistic.sql, *(statistic.cohorts or {}).values()):
+        _refuse_null_comparisons(parse_sql(sql))
     errors = []
     for schema in schemas:
         _, compilation, _ = bind_statistic(*lower_statistic(statistic, schema), schema)

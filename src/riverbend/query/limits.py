@@ -16,6 +16,8 @@ MAX_PARSER_STEPS = 40_000
 # These two count after every reference to a CTE or an alias has been expanded.
 MAX_SOURCES = 400
 MAX_EXPRESSION_NODES = 50_000
+# The items after IN are cheaper than other terms, so this many count as one.
+LIST_ITEMS_PER_NODE = 4
 MAX_INFERENCE_STEPS = 1_600_000
 MAX_OPERATORS = 600
 MAX_CONSTANT_ROWS = 2_000

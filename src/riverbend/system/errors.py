@@ -1,5 +1,8 @@
 """The errors that callers handle. Each crosses the wire under its class name."""
 
+import contextlib
+from collections.abc import Iterator
+
 
 class RiverbendError(Exception):
     """Base class of every error that Riverbend raises for a caller."""
@@ -54,3 +57,13 @@ class OverloadedError(UnavailableError):
     def __init__(self, message: str, retry_after_seconds: float = 1.0) -> None:
         super().__init__(message)
         self.retry_after_seconds = retry_after_seconds
+
+
+@contextlib.contextmanager
+def prefix_errors(prefix: str, *other_types: type[Exception]) -> Iterator[None]:
+    """Raise the block's InvalidRequestError, or one of other_types, as the former with prefix."""
+    error_types: tuple[type[Exception], ...] = (InvalidRequestError, *other_types)
+    try:
+        yield
+    except error_types as error:
+        raise InvalidRequestError(f"{prefix}: {error}") from None

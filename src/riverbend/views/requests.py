@@ -50,6 +50,10 @@ def list_declarations(statistic: Statistic) -> list[str]:
     lines += [f"key {name}: {_describe_key(key)}" for name, key in sorted(statistic.keys.items())]
     weights = sorted((statistic.weights or {}).items())
     lines += [f"weight of {name}: {weight}" for name, weight in weights]
+    for name, sql in (statistic.cohorts or {}).items():
+        lines += [f"cohort {name}: {line}" for line in sql.split("\n")]
+    for name, codes in (statistic.code_lists or {}).items():
+        lines.append(f"code list {name}: {', '.join(map(repr, codes))}")
     if statistic.max_row_norm:
         lines.append(f"max_row_norm: {format_scalar(statistic.max_row_norm)}")
     return [*lines, f"noise: {statistic.noise}"] if statistic.noise else lines

@@ -41,6 +41,8 @@ class ExpressionChecks:
             arguments = expression.arguments if isinstance(expression, Operation | Call) else ()
             parts = list(map(self.check_expression, arguments))
             node_count = 1 + sum(part.node_count for part in parts)
+            if isinstance(expression, Operation) and expression.operator == "in":
+                node_count -= len(parts[1:]) - len(parts[1:]) // limits.LIST_ITEMS_PER_NODE
             depth = 1 + max((part.depth for part in parts), default=0)
             _check_size(max(node_count, len(self._measurements) // 4), depth)
             lengths = [part.text_length for part in parts]

@@ -54,10 +54,12 @@ class ConstantRow(NamedTuple):
 
 
 def is_list(block: QueryBlock, node: exp.Expr) -> bool:
-    """Return whether `node` is a list literal or a list parameter."""
+    """Return whether `node` is a list literal, a list parameter or a code list."""
     node = unwrap_parentheses(node)
     if isinstance(node, exp.Placeholder):
-        return block.compilation.declarations.get_parameter(node.name).is_list
+        declarations = block.compilation.declarations
+        is_code_list = node.name.lower() in declarations.code_lists
+        return is_code_list or declarations.get_parameter(node.name).is_list
     return isinstance(node, exp.Array) or get_function_name(node) == "list_value"
 
 
@@ -69,7 +71,9 @@ def bind_list(block: QueryBlock, node: exp.Expr) -> list[Expression]:
     if not is_list(block, node) and not isinstance(node, exp.Tuple):
         raise RefusalError("a list is expected: ('a', 'b'), ['a', 'b'] or a list parameter", node)
     if isinstance(node, exp.Placeholder):
-        return [block.compilation.declarations.get_parameter(node.name)]
+        declarations = block.compilation.declarations
+        codes = declarations.code_lists.get(node.name.lower())
+        return list(codes) if codes else [declarations.get_parameter(node.name)]
     return [block.bind(item) for item in node.expressions]
 
 
@@ -181,6 +185,16 @@ def bind_constant_table(block: QueryBlock, node: exp.Expr) -> BoundQuery:
     return _make_table(block.compilation, [name], [[item] for item in items], conditions)
 
 
+def get_code_column_name(codes: Sequence[Constant]) -> str:
+    """Return the name of the only column of a code list."""
+    return "concept_id" if codes[0].type == INTEGER else "code"
+
+
+def bind_code_table(compilation: Compilation, codes: Sequence[Constant]) -> BoundQuery:
+    """Return the table of a code list."""
+    return _make_table(compilation, [get_code_column_name(codes)], [[code] for code in codes], [])
+
+
 def _make_table(
     compilation: Compilation,
     names: Sequence[str],
@@ -214,7 +228,7 @@ def _check_row_count(row_count: int) -> None:
     if row_count > limits.MAX_CONSTANT_ROWS:
         raise RefusalError(
             f"a constant table may have at most {limits.MAX_CONSTANT_ROWS} rows; use a larger "
-            "step, or match codes by prefix"
+            "step, match codes by prefix, or test a code list with IN"
         )
 
 

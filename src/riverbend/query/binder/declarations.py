@@ -1,5 +1,6 @@
 """The parameters, bounds and keys that a request declares, as the binder looks them up."""
 
+import graphlib
 import unicodedata
 from collections.abc import Collection, Mapping, Sequence
 from decimal import Decimal
@@ -12,6 +13,7 @@ from riverbend.model.expressions import (
     DATE,
     INTEGER,
     TEXT,
+    Constant,
     Expression,
     Parameter,
     Value,
@@ -27,11 +29,12 @@ from riverbend.query.builders import MAX_INTEGER
 from riverbend.query.refusals import RefusalError
 from riverbend.query.syntax.parsing import (
     get_function_name,
+    list_names,
     parse_sql,
     remove_qualifiers,
     unwrap_parentheses,
 )
-from riverbend.system.errors import InvalidRequestError
+from riverbend.system.errors import InvalidRequestError, prefix_errors
 from riverbend.system.text import quote_value
 
 Declared = TypeVar("Declared")
@@ -222,9 +225,18 @@ class Declarations:
             value_type = _PARAMETER_TYPES.get(domain.type, ValueType("decimal", domain.scale))
             self._parameters[name.lower()] = Parameter(name, value_type, domain.is_list)
             self.parameter_domains[name] = _convert_domain(domain, value_type, name)
+        self.code_lists = {
+            name.lower(): [
+                Constant(code, TEXT if isinstance(code, str) else INTEGER) for code in codes
+            ]
+            for name, codes in (statistic.code_lists or {}).items()
+        }
+        self.cohorts = _parse_cohorts(statistic.cohorts or {})
 
     def get_parameter(self, name: str) -> Parameter:
         """Return the parameter written as $`name`."""
+        if name.lower() in self.code_lists:
+            raise RefusalError(f"it is a code list; use it as `value IN ${name}`")
         if name.lower() not in self._parameters:
             names = ", ".join(f"${item.name}" for item in self._parameters.values()) or "none"
             raise RefusalError(
@@ -234,7 +246,13 @@ class Declarations:
 
     def check_usage(self, root: exp.Expr) -> None:
         """Refuse a declaration that the SQL `root` does not use."""
-        used_names = {node.name.lower() for node in root.find_all(exp.Placeholder)}
+        roots = [root, *self.cohorts.values()]
+        used_names = list_names(roots, exp.Placeholder)
+        unused_names = self.cohorts.keys() | (self.code_lists.keys() - used_names)
+        if unused_names := unused_names - list_names(roots, exp.Table):
+            raise InvalidRequestError(
+                f"the SQL does not use the code list or cohort {min(unused_names)}; remove it"
+            )
         for key, parameter in self._parameters.items():
             if key not in used_names:
                 raise InvalidRequestError(
@@ -242,6 +260,28 @@ class Declarations:
                 )
         self.bounds.check_usage()
         self.keys.check_usage()
+
+
+def _parse_cohorts(texts: Mapping[str, str]) -> dict[str, exp.Expr]:
+    """Return each cohort's query by its lowercase name, after the cohorts that it reads."""
+    roots = {name.lower(): _parse_cohort(name, sql) for name, sql in texts.items()}
+    sorter = graphlib.TopologicalSorter[str]()
+    for name, root in roots.items():
+        local_names = {cte.alias.lower() for cte in root.find_all(exp.CTE)}
+        sorter.add(name, *sorted(roots.keys() & (list_names([root], exp.Table) - local_names)))
+    try:
+        return {name: roots[name] for name in sorter.static_order()}
+    except graphlib.CycleError as error:
+        raise InvalidRequestError(f"cohorts.{min(error.args[1])} depends on itself") from None
+
+
+def _parse_cohort(name: str, sql: str) -> exp.Expr:
+    with prefix_errors(f"cohorts.{name}"):
+        root = parse_sql(sql)
+    # A refusal would present these lines as those of the request's own SQL.
+    for node in root.walk():
+        node.meta.pop("line", None)
+    return root
 
 
 def _convert_domain(domain: ParameterDomain, value_type: ValueType, name: str) -> Domain:

@@ -19,6 +19,7 @@ from riverbend.query.binder import subqueries
 from riverbend.query.binder.constant_tables import (
     bind_list,
     expand_list_parameter,
+    get_code_column_name,
     is_list,
     make_list_test,
 )
@@ -179,7 +180,7 @@ def _bind_any(
     is_in_filter: bool,
 ) -> Expression:
     """Return whether `left` compares by `operator` with any item of a list or row of a query."""
-    source = _find_unnested_list(unwrap_parentheses(source))
+    source = _find_unnested_list(block, unwrap_parentheses(source))
     if isinstance(source, exp.Query | exp.Values):
         return subqueries.bind_any_subquery(
             block, source, lambda right: compare_rows(operator, left, right), is_in_filter
@@ -190,16 +191,27 @@ def _bind_any(
     return _test_options(block, options, lambda option: compare_rows(operator, left, [option]))
 
 
-def _find_unnested_list(source: exp.Expr) -> exp.Expr:
-    """Return the list in unnest(list) or SELECT * FROM unnest(list), or else `source`."""
+def _find_unnested_list(block: QueryBlock, source: exp.Expr) -> exp.Expr:
+    """Return the list of which `source` unnests or selects every item, or else `source`."""
     table = source.unnest() if isinstance(source, exp.Subquery) else source
     clauses = {name for name, value in table.args.items() if value}
     if isinstance(table, exp.Select) and clauses == {"expressions", "from_"}:
         items = [item.unalias() for item in table.expressions]
+        inner = table.args["from_"].this
+        codes = block.compilation.declarations.code_lists.get(inner.name.lower())
+        if codes and _is_plain_table(inner):
+            name = get_code_column_name(codes)
+            if items in ([exp.Star()], [exp.column(name)], [exp.column(name, inner.alias_or_name)]):
+                return exp.Placeholder(this=inner.name)
         if items in ([exp.Star()], [exp.column("unnest", table="unnest")]):
-            table = table.args["from_"].this
+            table = inner
     is_unnest = isinstance(table, exp.Unnest) or get_function_name(table) == "unnest"
     return table.expressions[0] if is_unnest and len(table.expressions) == 1 else source
+
+
+def _is_plain_table(node: exp.Expr) -> bool:
+    is_named = isinstance(node, exp.Table) and isinstance(node.this, exp.Identifier)
+    return is_named and not node.alias_column_names
 
 
 def _test_options(

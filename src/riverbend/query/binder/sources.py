@@ -1,6 +1,7 @@
 """Binds the tables in FROM, and the list of output columns."""
 
 import collections
+from collections.abc import Collection
 from dataclasses import replace
 
 from sqlglot import exp
@@ -10,7 +11,11 @@ from riverbend.model.relations import Definition, Project, Scan
 from riverbend.model.schema import Column as SchemaColumn
 from riverbend.model.schema import Schema
 from riverbend.query.analysis.domains import Domain, make_listed_domain
-from riverbend.query.binder.constant_tables import TABLE_FUNCTION_NAMES, bind_constant_table
+from riverbend.query.binder.constant_tables import (
+    TABLE_FUNCTION_NAMES,
+    bind_code_table,
+    bind_constant_table,
+)
 from riverbend.query.binder.grouping import SelectItem
 from riverbend.query.binder.scopes import BoundQuery, Compilation, Environment, Field, QueryBlock
 from riverbend.query.refusals import RefusalError, format_node, locate_refusals
@@ -31,9 +36,14 @@ def add_ctes(environment: Environment, query: exp.Expr) -> Environment:
     return environment
 
 
-def check_table_names(root: exp.Expr, schema: Schema) -> None:
+def check_table_names(root: exp.Expr, schema: Schema, declared_names: Collection[str]) -> None:
     """Refuse a table that is not in the dataset, a CTE or a constant table, even an unused one."""
     names = {*_list_table_names(schema), *(cte.alias.lower() for cte in root.find_all(exp.CTE))}
+    if shared_names := names.intersection(declared_names):
+        raise RefusalError(
+            f"the code list or cohort {min(shared_names)} has the name of a table or CTE; rename it"
+        )
+    names.update(declared_names)
     for table in root.find_all(exp.Table):
         is_named = isinstance(table.this, exp.Identifier) and table.name.lower() in names
         if not is_named and get_function_name(table.this) not in TABLE_FUNCTION_NAMES:
@@ -70,6 +80,8 @@ def bind_table(block: QueryBlock, node: exp.Expr) -> BoundQuery:
             cte, cte_environment = environment.ctes[node.name.lower()]
             query = compilation.binders.bind_query(cte.this, cte_environment)
             query = replace(query, fields=apply_alias(query.fields, cte))
+        elif codes := compilation.declarations.code_lists.get(node.name.lower()):
+            query = bind_code_table(compilation, codes)
         elif node.name.lower() in (names := _list_table_names(compilation.schema)):
             query = _scan_table(compilation, names.index(node.name.lower()))
         else:

@@ -27,6 +27,7 @@ from riverbend.query.plan import Aggregation, Contribution, Sample
 # A longer definition gets a name, so that nested definitions do not grow exponentially.
 _MAX_INLINE_LENGTH = 120
 _MAX_LISTED_ROW_COUNT = 30
+_MAX_LISTED_OPTION_COUNT = 200
 # The symbol and precedence of each infix operator.
 _INFIX_OPERATORS = {
     "or": ("OR", 1),
@@ -261,7 +262,10 @@ class _Description:
                 return f"NOT {operand}", _NEGATION_PRECEDENCE
             case "is_null" | "in":
                 operand = self.format_expression(first, _COMPARISON_PRECEDENCE)
-                test = f"IN ({self._format_list(others)})" if others else "IS NULL"
+                options = self._format_list(others[:_MAX_LISTED_OPTION_COUNT])
+                if omitted_count := len(others[_MAX_LISTED_OPTION_COUNT:]):
+                    options += f" and {omitted_count:,} more"
+                test = f"IN ({options})" if others else "IS NULL"
                 return f"{operand} {test}", _COMPARISON_PRECEDENCE
             case "cast" if node.type.kind == "double" or (
                 first.type.kind != "double" and node.type.scale >= first.type.scale

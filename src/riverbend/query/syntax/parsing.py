@@ -2,7 +2,7 @@
 
 import typing
 import unicodedata
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from sqlglot import exp
 from sqlglot.dialects.duckdb import DuckDB
@@ -178,7 +178,7 @@ def _check_tokens(tokens: list[Token]) -> None:
     if len(tokens) > limits.MAX_TOKENS:
         raise RefusalError(
             f"it has {len(tokens)} tokens, over the limit of {limits.MAX_TOKENS}; "
-            "pass long code lists as list parameters"
+            "move long lists to [code_lists]"
         )
     depth = 0
     for token in tokens:
@@ -280,6 +280,11 @@ def get_row_items(node: exp.Expr) -> list[exp.Expr]:
 def get_function_name(node: exp.Expr) -> str:
     """Return the lowercase name of the function that `node` calls, or an empty string."""
     return node.name.lower() if isinstance(node, exp.Anonymous) else ""
+
+
+def list_names(roots: Iterable[exp.Expr], node_type: type[exp.Expr]) -> set[str]:
+    """Return the lowercase names of the nodes of `node_type` within `roots`."""
+    return {node.name.lower() for root in roots for node in root.find_all(node_type)}
 
 
 def walk_outside_subqueries(root: exp.Expr) -> Iterator[exp.Expr]:

@@ -1,0 +1,1 @@
+"""Code lists, ATLAS cohort definitions and the OMOP vocabulary, expanded on the client."""

@@ -1,0 +1,106 @@
+"""An OMOP vocabulary on the user's own machine: a directory with one file for each table."""
+
+import glob
+import os
+from collections.abc import Collection, Mapping
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from riverbend.system.errors import InvalidRequestError
+from riverbend.system.text import escape_for_terminal
+from riverbend.system.toml_files import read_text
+
+if TYPE_CHECKING:
+    import duckdb
+
+VOCABULARY_VARIABLE = "RIVERBEND_VOCABULARY"
+# The concepts of the synthetic data. A directory of this name takes precedence.
+SYNTHETIC_NAME = "synthetic"
+SYNTHETIC_DIRECTORY = Path(__file__).parent / "synthetic_vocabulary"
+MISSING_VOCABULARY_ADVICE = (
+    f'set vocabulary = "DIRECTORY" in the request file, or {VOCABULARY_VARIABLE}'
+)
+_MAX_HEADER_LENGTH = 4096
+
+VocabularySource = str | os.PathLike[str] | None
+
+
+class Vocabulary:
+    """Queries the files in place, each time with one pass over each table that is read."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+
+    def _find_file(self, name: str) -> Path:
+        paths = {path.name.lower(): path for path in self.directory.iterdir()}
+        if path := paths.get(f"{name}.parquet") or paths.get(f"{name}.csv"):
+            return path
+        raise InvalidRequestError(f"it has no file {name.upper()}.csv or {name}.parquet")
+
+    def query_rows(
+        self, sql: str, table_names: Collection[str], parameters: Mapping[str, object] | None = None
+    ) -> list[tuple[Any, ...]]:
+        """Return the rows of sql, which reads the tables table_names."""
+        import duckdb
+
+        try:
+            with duckdb.connect(config={"autoinstall_known_extensions": False}) as database:
+                # A cursor has no progress bar. Disabling it fails in a notebook without ipywidgets.
+                connection = database.cursor()
+                for name in table_names:
+                    self._open_table(connection, name).create_view(name)
+                return connection.execute(sql, parameters).fetchall()
+        except (duckdb.Error, OSError, ValueError, InvalidRequestError) as error:
+            raise self._build_error(error) from None
+
+    def _build_error(self, cause: Exception) -> InvalidRequestError:
+        lines = " ".join(str(cause).splitlines()[:3])[:400]
+        return InvalidRequestError(
+            escape_for_terminal(f"cannot query the vocabulary {self.directory}: {lines}")
+        )
+
+    def _open_table(
+        self, connection: "duckdb.DuckDBPyConnection", name: str
+    ) -> "duckdb.DuckDBPyRelation":
+        path = self._find_file(name)
+        pattern = glob.escape(str(path.absolute()))
+        if path.suffix.lower() == ".parquet":
+            rows = connection.read_parquet(pattern)
+        else:
+            # Athena's files have tabs and no quoting.
+            header = read_text(path, _MAX_HEADER_LENGTH).partition("\n")[0]
+            delimiter, quote = ("\t", "") if "\t" in header else (",", '"')
+            rows = connection.read_csv(
+                pattern,
+                header=True,
+                auto_detect=False,
+                delimiter=delimiter,
+                quotechar=quote,
+                escapechar=quote,
+                columns={item.strip('" '): "VARCHAR" for item in header.split(delimiter)},
+            )
+        return rows.project(", ".join(map(_convert_column, filter(str.isidentifier, rows.columns))))
+
+
+def _convert_column(name: str) -> str:
+    """Return the select item that gives the column name its type in the CDM."""
+    name = name.lower()
+    value = f"nullif(\"{name}\"::VARCHAR, '')"
+    if "concept_id" in name or name.endswith(("_separation", "_size")):
+        value = f'"{name}"::BIGINT'
+    elif name.endswith("_value"):
+        value = f'"{name}"::DOUBLE'
+    elif name.endswith("_date"):
+        value = f"strptime({value}[:10], ['%Y%m%d', '%Y-%m-%d'])::DATE"
+    return f'{value} AS "{name}"'
+
+
+def open_vocabulary(source: VocabularySource, base_directory: Path = Path()) -> Vocabulary | None:
+    """Return the vocabulary at source, or else that of VOCABULARY_VARIABLE, or else None."""
+    if source is None:
+        source, base_directory = os.environ.get(VOCABULARY_VARIABLE), Path()
+    if not source:
+        return None
+    directory = base_directory / Path(source).expanduser()
+    is_shipped = str(source) == SYNTHETIC_NAME and not directory.exists()
+    return Vocabulary(SYNTHETIC_DIRECTORY if is_shipped else directory)
