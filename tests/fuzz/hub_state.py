@@ -7,6 +7,7 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from riverbend.hub import messages
+from riverbend.hub.blobs.archive_items import decode_record
 from riverbend.hub.blobs.archives import write_archive
 from riverbend.hub.blobs.format import BlobBuilder, Extent, unpack_item
 from riverbend.hub.gateway.reports import pack_input
@@ -14,7 +15,7 @@ from riverbend.hub.gateway.returns import verify_record
 from riverbend.hub.listings import Listings
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import HubState
-from riverbend.hub.state.run import Phase, Run
+from riverbend.hub.state.run import Phase
 from riverbend.hub.state.verdicts import build_run
 from riverbend.migrations import hub_schema
 from riverbend.model.request_file import validate_draft
@@ -129,7 +130,7 @@ class BlobFuzzer:
             entry = state.runs.find_entry(run_id)
             items += entry.unfinished.partials if entry.unfinished else []
             for record in filter(None, (attempt.record for attempt in entry.final)):
-                run = decode(self.read_item(record), Run)
+                run = decode_record(self.read_item(record))
                 assert run.id == run_id
                 items += [record] if isinstance(record, Extent) else run.partials
         query = "SELECT item FROM receipts UNION ALL SELECT item FROM receipt_pages"

@@ -1,8 +1,10 @@
 """The promises of the hub's blob stores."""
 
 import collections
+import contextlib
+import zlib
 
-from riverbend.hub.blobs.format import Extent, Item
+from riverbend.hub.blobs.format import HEADER, ITEM_HEADER, Extent, Item
 from riverbend.hub.state import commands
 from riverbend.hub.state.run import Run
 from riverbend.protocol.encoding import decode, decode_union
@@ -64,11 +66,25 @@ def check_references(state):
     assert counts == registered_counts, "a blob's reference count is wrong"
 
 
+def expand_blob(content):
+    """Return content, followed by what each of its compressed items holds."""
+    parts, offset = [content], len(HEADER)
+    while offset + ITEM_HEADER.size <= len(content):
+        start = offset + ITEM_HEADER.size
+        offset = start + ITEM_HEADER.unpack_from(content, offset)[0]
+        with contextlib.suppress(RiverbendError):
+            parts.append(zlib.decompress(decode(content[start:offset], bytes)))
+    return b"".join(parts)
+
+
 def has_envelope(group, plaintexts):
     """Return whether the blobs, the log or the state of any hub replica has one of plaintexts."""
     for replica in group.replicas.values():
         entries = (entry for batch in replica.disk.batches for entry in batch.entries)
-        parts = [*replica.disk.blobs.values(), *(entry.command or b"" for entry in entries)]
+        parts = [
+            *map(expand_blob, replica.disk.blobs.values()),
+            *(entry.command or b"" for entry in entries),
+        ]
         content = b"".join([*parts, replica.database.serialize("main")])
         if any(plaintext in content for plaintext in plaintexts):
             return True

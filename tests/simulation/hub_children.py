@@ -9,6 +9,7 @@ from riverbend.hub.child import HubChild
 from riverbend.protocol.closures import DELIVERED
 from riverbend.protocol.encoding import encode
 from riverbend.transport.rpc import Connection
+from tests.simulation.blob_checker import expand_blob
 
 get_process = asyncio.get_running_loop
 
@@ -55,7 +56,7 @@ class FakeBlobFiles:
         deployment = get_process().deployment
         copies = [blob_id in item.disk.blobs for item in deployment.groups["hub"].replicas.values()]
         # Only an archive holds the answers of a run.
-        if sum(copies) == 1 and encode(DELIVERED) in content:
+        if sum(copies) == 1 and encode(DELIVERED) in expand_blob(content):
             deployment.on_archive_step("first copy")
         return True
 

@@ -1,6 +1,7 @@
 """The publication of a catalog's run, and the only reads of another researcher's run."""
 
 from riverbend.hub import messages
+from riverbend.hub.blobs.archive_items import decode_record
 from riverbend.hub.blobs.store import BlobStore
 from riverbend.hub.gateway.requests import RequestCache
 from riverbend.hub.gateway.results import ResultReader, build_loss_error, select_closure
@@ -55,7 +56,7 @@ class CatalogApi:
         attempt = select_closure(run_id, found.entry, catalog.generation)
         if attempt.record is None:
             raise build_loss_error(run_id, attempt.contributors, found.awaited_owners)
-        run = decode((await self._store.read_contents([attempt.record]))[0], Run)
+        run = decode_record((await self._store.read_contents([attempt.record]))[0])
         document = decode(decode(run.signed, Signed).payload, RunDocument)
         public_key = catalog.load_key().public_key().public_bytes_raw()
         expected = (catalog.request_id, public_key, catalog.number)

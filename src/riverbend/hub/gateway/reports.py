@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from riverbend.hub import messages
 from riverbend.hub.batching import Batcher
+from riverbend.hub.blobs.archive_items import decode_item
 from riverbend.hub.blobs.format import BlobBuilder, Item, get_item_length
 from riverbend.hub.blobs.store import BlobStore
 from riverbend.hub.gateway.uploads import UploadStore
@@ -24,7 +25,7 @@ from riverbend.hub.state.run import Delivery
 from riverbend.protocol import hub_calls
 from riverbend.protocol.closures import DELIVERED, PENDING
 from riverbend.protocol.documents import get_owner
-from riverbend.protocol.encoding import Signed, decode, decode_union, encode
+from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.hub_calls import Answer, Outcome, Report
 from riverbend.protocol.uploads import UploadSlice
 from riverbend.system.errors import RiverbendError, UnavailableError
@@ -191,7 +192,7 @@ class ReportApi:
         listing = await self._link.call(messages.FindReceipts(owner, last_sequence, limit))
         if listing.page is not None:
             (content,) = await self._store.read_contents([listing.page])
-            page = decode_union(content, list[tuple[int, Signed]])
+            page = decode_item(content, list[tuple[int, Signed]])
             return [item for item in page if item[0] <= last_sequence][:limit]
         offsets = itertools.accumulate(
             (get_item_length(item) for _, item in listing.recent), initial=0

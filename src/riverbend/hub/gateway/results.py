@@ -5,7 +5,7 @@ from typing import cast
 import msgspec
 
 from riverbend.hub import messages
-from riverbend.hub.blobs.format import get_item_length
+from riverbend.hub.blobs.archive_items import count_partial_bytes, decode_record, read_partials
 from riverbend.hub.blobs.store import BlobStore
 from riverbend.hub.link import ReplicaLink
 from riverbend.hub.messages import FoundRun
@@ -14,7 +14,7 @@ from riverbend.hub.state.runs import FinalAttempt, RunEntry
 from riverbend.node.service import LargeReply
 from riverbend.protocol import hub_calls
 from riverbend.protocol.closures import PENDING, RunRecord
-from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.protocol.encoding import Signed, encode
 from riverbend.system.errors import ConflictError, NotFoundError, RiverbendError, UnavailableError
 from riverbend.system.tracing import record_step
 from riverbend.transport.identity import Credentials, Identity
@@ -78,7 +78,7 @@ class ResultReader:
             attempt = select_closure(run_id, entry, generation)
             if attempt.record is None:
                 raise build_loss_error(run_id, attempt.contributors, found.awaited_owners)
-            run = decode((await self._store.read_contents([attempt.record]))[0], Run)
+            run = decode_record((await self._store.read_contents([attempt.record]))[0])
             if not omits_partials and (owners := run.list_missing_owners()):
                 raise build_loss_error(run_id, owners, found.awaited_owners)
         assert run
@@ -99,8 +99,8 @@ class ResultReader:
     ) -> LargeReply:
         """Return the RunStatus of run, whose partials are read once the connection has room."""
         has_result = run.phase == Phase.FINAL or is_provisional
-        deliveries = run.list_deliveries()
-        items = [item.partial for item in deliveries] if has_result and not omits_partials else []
+        deliveries, has_partials = run.list_deliveries(), has_result and not omits_partials
+        items = [item.partial for item in deliveries] if has_partials else []
         if has_result:
             record_step("closed", [run.id])
         answers = run.answers
@@ -114,7 +114,7 @@ class ResultReader:
                 run=cast(Signed, msgspec.Raw(run.signed)),
                 admitted_at=run.admitted_at,
                 answers=answers,
-                partials=await self._store.read_items(items),
+                partials=await read_partials(self._store, run, items),
                 preferred_address=address,
                 generation=run.generation,
                 closure=self._get_closure(run),
@@ -127,7 +127,7 @@ class ResultReader:
                 loss_digest=loss_digest,
             )
 
-        return LargeReply(len(run.signed) + sum(map(get_item_length, items)), build_status)
+        return LargeReply(len(run.signed) + count_partial_bytes(run, items), build_status)
 
     async def fetch_records(
         self, caller: Identity, call: hub_calls.FetchRunRecords
@@ -153,9 +153,10 @@ class ResultReader:
         run = select_owner_attempt(entry, owner) if entry else None
         if isinstance(run, FinalAttempt):
             (content,) = await self._store.read_items([run.record])
-            run = decode(content, Run) if content else None
+            run = decode_record(content) if content else None
         if run is None or owner not in run.owners:
             return None
-        items = [run.get_delivery(owner).partial] if with_partials else []
-        partials = list(filter(None, await self._store.read_items(items)))
+        pairs = zip(run.owners, run.partials, strict=True) if with_partials else ()
+        items = [item if name == owner else None for name, item in pairs]
+        partials = list(filter(None, await read_partials(self._store, run, items)))
         return RunRecord(cast(Signed, msgspec.Raw(run.signed)), self._get_closure(run), partials)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from riverbend.hub import messages
 from riverbend.hub.batching import Batcher
+from riverbend.hub.blobs.archive_items import decode_record
 from riverbend.hub.blobs.store import BlobStore
 from riverbend.hub.gateway.requests import RequestCache
 from riverbend.hub.gateway.results import ResultReader
@@ -239,16 +240,17 @@ class RunApi:
             found = await self._link.call(messages.FindOwnRuns(caller.name, call))
             await self._link.check_caller(caller)
             records = await self._store.read_contents([record for _, record in found])
-            runs = [decode(record, Run) for record in records]
-            rows = [
-                hub_calls.RunRow(
-                    run.id, title, run.state, run.admitted_at, decode(run.signed, Signed).payload
-                )
-                for (title, _), run in zip(found, runs, strict=True)
-            ]
-            is_full = sum(map(messages.count_row_bytes, found)) >= messages.RUN_PAGE_BYTES
-            has_more = is_full or len(runs) == call.limit
-            return hub_calls.RunPage(rows, runs[-1].id if has_more else None)
+            rows: list[hub_calls.RunRow] = []
+            byte_count = 0
+            for (title, _), run in zip(found, map(decode_record, records), strict=True):
+                payload = decode(run.signed, Signed).payload
+                rows.append(hub_calls.RunRow(run.id, title, run.state, run.admitted_at, payload))
+                # The replica has counted only the compressed size of an archived record.
+                if (byte_count := byte_count + len(payload)) >= messages.RUN_PAGE_BYTES:
+                    break
+            byte_count = max(byte_count, sum(map(messages.count_row_bytes, found)))
+            has_more = byte_count >= messages.RUN_PAGE_BYTES or len(rows) == call.limit
+            return hub_calls.RunPage(rows, rows[-1].id if has_more else None)
 
         return LargeReply(messages.RUN_PAGE_BYTES, build_page)
 

@@ -131,6 +131,8 @@ class Run(msgspec.Struct, array_like=True, gc=False):
     follows_loss: bool = False
     # Each is an encoded Delivery. Gateways encode and decode them, and replicas only store them.
     deliveries: list[bytes] = []
+    # True if each partial is the location of one archived item, which has all of them.
+    is_bundled: bool = False
 
     def __post_init__(self) -> None:
         if self.old_partials:
