@@ -33,6 +33,8 @@ def simulate_clock(monkeypatch):
 class Workers:
     """A task's one run is its CPU time or its error. Each worker executes its tasks in order."""
 
+    worker_count = 2
+
     def __init__(self, stopped_indexes=()):
         # (time, whether it seals) of each task.
         self.calls = []

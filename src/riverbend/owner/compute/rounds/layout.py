@@ -176,7 +176,9 @@ def _assign_parts(
     return _Assignment(assigned, load_seconds, max(shifts.values()))
 
 
-def _choose_assignment(requests: Sequence[ScanRequest], run_count: int) -> _Assignment:
+def _choose_assignment(
+    requests: Sequence[ScanRequest], run_count: int, slowdown: float
+) -> _Assignment:
     """More parts balance the workers, and fewer need less noise. Return the fastest of a few."""
     durations = [
         item.estimate_seconds() + _DEVIATION_COUNT * item.get_deviation_seconds()
@@ -187,7 +189,8 @@ def _choose_assignment(requests: Sequence[ScanRequest], run_count: int) -> _Assi
     shift = max(item.get_patient_seconds() for item in requests)
     quote = quote_round(requests[0].batch.statistic, run_count, shift, PART_OVERHEAD_SECONDS)
     delay_ratio = quote.expected_seconds / shift
-    min_seconds = max(2 * _MIN_PART_SECONDS, mean_seconds / 3)
+    # On contended cores, each further part may wait for a core and so delay the round.
+    min_seconds = max(2 * _MIN_PART_SECONDS * slowdown, mean_seconds / 3)
     depth = math.ceil(len(requests) / worker_count)
     candidates = {
         tuple(_split_requests(requests, durations, item * worker_count, min_seconds))
@@ -207,7 +210,9 @@ def build_round(
     min_slowdown is that of the fastest replica, by which the round counts as overdue.
     """
     run_count = sum(item.batch.run_count for item in requests)
-    assigned, load_seconds, sensitivity_seconds = _choose_assignment(requests, run_count)
+    assigned, load_seconds, sensitivity_seconds = _choose_assignment(
+        requests, run_count, replica.slowdown
+    )
     needs_planning = False
     for request, worker_indexes in zip(requests, assigned, strict=True):
         batch, count = request.batch, len(worker_indexes)
