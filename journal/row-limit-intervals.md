@@ -68,7 +68,15 @@ Of the 21 that a row limit can affect, these show the price of the assumption, a
 | two_by_two_hypertension | 89%; 100%; 3.2% | 94%; 100%; 53.4% | 94%; 100%; 4.8% |
 | readmission_rate | 98%; 100%; 18.1% | 98%; 100%; 69.9% | 98%; 100%; 34.2% |
 
-**Wrong guess.** Finite intervals were expected to be narrower than before. They are wider: every count that a limit can affect now pays
+The same method on the 130 statistics of `examples` and the sets `evaluation`, `holdout` and `validation`, with two trials at epsilon 0.03, gave:
+
+| Statistics with | release 0.5 | no histogram | histogram |
+|---|--:|--:|--:|
+| An infinite interval | 37 | 4 | 4 |
+| A median half width over 100% | 46 | 48 | 46 |
+
+**Wrong guess.** Finite intervals were expected to make many more of those answers useful. A histogram of stored rows bounds a filtered count under a low limit only
+loosely, so that probably needs the histogram in each run. Other intervals became wider: every count that a limit can affect now pays
 for patients who may not exist, and a detected cut-off without a histogram is finite only in name. The remedies are the histogram, and
 SQL that limits each patient's rows itself, as most examples do.
 
