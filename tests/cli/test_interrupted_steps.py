@@ -7,7 +7,6 @@ import functools
 import itertools
 import re
 
-import aiohttp
 import pytest
 
 from riverbend import UnavailableError
@@ -22,7 +21,7 @@ from tests.cli.test_interrupted_spending import (
     list_advised_options,
     wait_for_runs,
 )
-from tests.console.studies import reboot_hub, stop_groups, wait_for_settlement
+from tests.console.studies import post_form, reboot_hub, stop_groups, wait_for_settlement
 from tests.deploy.waiting import wait_until
 
 # Each interruption has a question of its own.
@@ -177,7 +176,7 @@ def test_resumption_is_free(cli, cluster, rika, capsys):
         ({}, {"repeat": "on"}),
         ({}, {"repeat": "on", "margin": "5"}),
         ({"epsilon": 2}, {"repeat": "on", "margin": "0.4%"}),
-        (LOGISTIC, {}),
+        (LOGISTIC, {"repeat": "on"}),
     ],
 )
 def test_form_that_is_sent_again_is_free(cluster, rika, fields, form):
@@ -185,10 +184,9 @@ def test_form_that_is_sent_again_is_free(cluster, rika, fields, form):
 
     async def send_form(url, nonce):
         """Return whether the form led to a run's page, and not to the offer to try again."""
-        options = {"data": form | {"nonce": nonce}, "headers": {"Origin": url.rsplit("/", 2)[0]}}
-        async with aiohttp.request("POST", f"{url}requests/{request.id}", **options) as response:
-            assert response.status in (200, 503)
-            return response.status == 200 and "/runs/" in response.url.path
+        response = await post_form(url, f"requests/{request.id}", form | {"nonce": nonce})
+        assert response.status in (200, 503)
+        return response.status == 200 and "/runs/" in response.url.path
 
     async def send_forms():
         async with serve_console(cluster.get_profile_path("rika")) as url:

@@ -54,6 +54,18 @@ def wait_for_settlement(cluster, hospital):
         wait_until(lambda: data_owner.get_budget(f"{hospital}/visits").held == 0)
 
 
+async def post_form(url, path, form):
+    """Return the reply to a form, with its body read. A page of progress is polled to its end."""
+    async with aiohttp.ClientSession(headers={"Origin": url.rsplit("/", 2)[0]}) as session:
+        response = await session.post(url + path, data=form)
+        await response.read()
+        while "/calls/" in response.url.path and response.status != 404:
+            await asyncio.sleep(0.1)
+            response = await session.get(response.url)
+            await response.read()
+        return response
+
+
 def fetch_pages(cluster, profile, paths):
     async def fetch_all():
         texts = []

@@ -253,7 +253,8 @@ def test_costs_across_a_move_to_zcdp(cluster, owner, owner_page, rika_page, chec
 
     request = approve_study(cluster, submit_study(cluster, noise="gaussian", **COUNT))
     start_run(rika_page, request, "5%")
-    check_page(rika_page, "run-refined", f"{get_charge(owner, request):f}", "runs together took")
+    check_page(rika_page, "run-refined", "runs together took")
+    check_page(rika_page, "run-refined", f"{get_charge(owner, request):f}")
     expect(rika_page.get_by_text("reused values of earlier runs")).to_have_count(0)
     rika_page.goto(f"runs?request={request.id}")
     check_page(rika_page, "runs-steps", "probe of a margin", "refines")

@@ -5,7 +5,6 @@ import math
 from decimal import Decimal
 from itertools import pairwise
 
-import aiohttp
 import pytest
 
 from riverbend import ConflictError, InvalidRequestError, UnaffordableMarginError
@@ -14,7 +13,7 @@ from riverbend.audit.verify import verify_export
 from riverbend.client import accuracy
 from riverbend.console.server import serve_console
 from tests.cli.conftest import cli  # noqa: F401
-from tests.console.studies import approve_study, submit_study, wait_for_settlement
+from tests.console.studies import approve_study, post_form, submit_study, wait_for_settlement
 
 ROW_COUNT = 2_000
 STUDY = {
@@ -229,12 +228,12 @@ def test_console(cluster):
 
     async def post_margins(*margins):
         async with serve_console(cluster.get_profile_path("rika")) as url:
-            pages, headers = [], {"Origin": "/".join(url.split("/")[:3])}
-            async with aiohttp.ClientSession(headers=headers, raise_for_status=True) as session:
-                for margin in margins:
-                    form = {"parameter:age": "0", "epsilon": "10", "margin": margin}
-                    async with session.post(url + path, data=form) as response:
-                        pages.append(await response.text())
+            pages = []
+            for margin in margins:
+                form = {"parameter:age": "0", "epsilon": "10", "margin": margin}
+                response = await post_form(url, path, form)
+                assert response.status == 200
+                pages.append(await response.text())
             return pages
 
     refusal, absolute, relative = asyncio.run(post_margins("1", "900", "10%"))
