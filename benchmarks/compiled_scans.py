@@ -29,10 +29,10 @@ from riverbend.engine.compiled.executor import (
     BoundRun,
     CompiledStatistic,
     compile_plan,
-    list_morsels,
     scan_morsels,
 )
 from riverbend.engine.compiled.ir.function import UnsupportedPlanError
+from riverbend.engine.compiled.morsels import list_morsels
 from riverbend.engine.compiled.toolchain import list_instruction_sets
 from riverbend.engine.executor import PreparedStatistic, prepare_statistic
 from riverbend.engine.synthetic import create_synthetic_snapshot
@@ -98,7 +98,7 @@ def _interpret_runs(runs: Sequence[tuple[Case, Parameters]]) -> None:
 
 def _scan_runs(runs: Sequence[tuple[Case, Parameters]], pass_size: int) -> list[Any]:
     bound_runs = [BoundRun(case.compiled, parameters) for case, parameters in runs]
-    morsels = list_morsels(range(len(runs[0][0].compiled.snapshot.segments)))
+    morsels = list_morsels(len(runs[0][0].compiled.snapshot.segments))
     for first in range(0, len(runs), pass_size):
         scan_morsels(bound_runs[first:][:pass_size], morsels)
     return [run.read_values() for run in bound_runs]
@@ -134,7 +134,7 @@ def run_benchmark(snapshot: Snapshot, options: argparse.Namespace) -> None:
         cases, rows = list(load_cases(directory, snapshot, options)), []
         for case in cases:
             old, new = measure_case(case, timer, options)
-            limits = case.compiled.plan.patient_seconds, case.compiled.patient_seconds
+            limits = case.compiled.plan.patient_seconds, case.compiled.count_scan_seconds()
             rows.append([old * 1e3, new * 1e3, case.compile_seconds, *(x * 1e6 for x in limits)])
             print(f"{case.name:36}", *(f"{item:9.2f}" for item in rows[-1]), flush=True)
         for summarize in (statistics.mean, statistics.median, max):

@@ -90,6 +90,7 @@ def guard_memory(change_arrays=lambda arrays: None):
     with (
         mock.patch.multiple(
             executor,
+            reserve_scratch=lambda _: None,
             get_scratch_address=get_scratch_address,
             _encode_argument=encode_guarded,
             allocate_totals=lambda count: copy_guarded(np.zeros(count, np.int64)),

@@ -28,7 +28,7 @@ def assert_same_values(plan, domains, snapshot, batch, instruction_set=None, con
     oracle = reference.prepare_statistic(plan, snapshot)
     expected = [oracle.execute(parameters) for parameters in batch]
     with guard_memory():
-        actual = statistic.execute_batch(batch, range(len(snapshot.segments)))
+        actual = np.sum([statistic.execute_batch(batch, index, 3) for index in range(3)], 0)
     np.testing.assert_array_equal(actual, expected, context)
     return expected[0]
 

@@ -3,39 +3,45 @@
 import ctypes
 import functools
 import itertools
+import math
 import mmap
 import threading
+import time
 import weakref
 from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
-from fractions import Fraction
 from pathlib import Path
-from typing import Any, Literal, NamedTuple
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from riverbend.engine.compiled.indexes import Partition, derive_partition
-from riverbend.engine.compiled.ir.derived import Resolver
+from riverbend.engine.compiled.ir.derived import Resolver, list_calls
 from riverbend.engine.compiled.ir.function import InstructionSet
+from riverbend.engine.compiled.morsels import Morsel, list_blocks, list_morsels
 from riverbend.engine.compiled.object_files import (
     DEFAULT_TIMEOUT_SECONDS,
     compile_in_child,
     load_object_code,
 )
-from riverbend.engine.compiled.operators.scans import NullCode, StepCount
-from riverbend.engine.compiled.program import CYCLE_SECONDS, Kernel, Program, emit_program
+from riverbend.engine.compiled.operators.scans import NullCode, StepCount, StoredArray
+from riverbend.engine.compiled.program import (
+    MAX_VECTOR_SCRATCH_BYTES,
+    Kernel,
+    Program,
+    emit_program,
+)
 from riverbend.engine.compiled.toolchain import LoadedCode, list_instruction_sets
 from riverbend.model.statistic import ParameterDomain
+from riverbend.query.limits import MAX_OWN_TEXT_COUNT
 from riverbend.query.plan import Plan
 from riverbend.query.render.expression_sql import Parameters
-from riverbend.storage.format import SnapshotError, get_bit_width
+from riverbend.storage.format import SnapshotError
 from riverbend.storage.snapshot import Snapshot
 from riverbend.storage.tiles.tile_set import (
-    LANE_COUNT,
     LIGHT_ROW_LIMIT,
     SEEDS_NAME,
     TileSet,
-    get_offsets_name,
 )
 
 # Runs that share a pass take turns on blocks of this many steps, which stay in the cache. A lone
@@ -47,32 +53,26 @@ _resolvers = weakref.WeakKeyDictionary[Snapshot, Resolver]()
 _thread_state = threading.local()
 
 
-class Morsel(NamedTuple):
-    """The light or the heavy tiles of a segment, from one share of their steps to another."""
-
-    segment_index: int
-    region: Literal["light", "heavy"]
-    start: Fraction = Fraction(0)
-    end: Fraction = Fraction(1)
-
-
-def list_morsels(segment_indexes: Iterable[int]) -> list[Morsel]:
-    """Return morsels that cover some segments."""
-    return [Morsel(index, region) for index in segment_indexes for region in ("light", "heavy")]
-
-
 def _get_address(array: NDArray[Any]) -> int:
     return int(array.__array_interface__["data"][0])
 
 
+def reserve_scratch(byte_count: int) -> None:
+    """Make this thread's scratch memory resident, so that no patient's rows cause a page fault.
+
+    It stays for later scans, unless it is larger than any kernel with all lanes needs.
+    """
+    size = len(getattr(_thread_state, "scratch", ()))
+    if size < byte_count or size > max(byte_count, MAX_VECTOR_SCRATCH_BYTES):
+        _thread_state.scratch = ()
+        flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | mmap.MAP_POPULATE
+        _thread_state.scratch = np.frombuffer(mmap.mmap(-1, byte_count, flags), np.uint8)
+
+
 def get_scratch_address(kernel: Kernel) -> int:
-    """Return scratch memory for kernel. Its pages are resident only once a scan has used them."""
-    scratch = getattr(_thread_state, "scratch", None)
-    if scratch is None or len(scratch) < kernel.scratch_bytes:
-        flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
-        mapping = mmap.mmap(-1, max(kernel.scratch_bytes, mmap.PAGESIZE), flags)
-        scratch = _thread_state.scratch = np.frombuffer(mapping, np.uint8)
-    return _get_address(scratch)
+    """Return the scratch memory that reserve_scratch has reserved for kernel."""
+    assert len(_thread_state.scratch) >= kernel.scratch_bytes
+    return _get_address(_thread_state.scratch)
 
 
 def allocate_totals(count: int) -> NDArray[np.int64]:
@@ -98,20 +98,25 @@ class CompiledStatistic:
         self.plan, self.snapshot, self.kernels = plan, snapshot, program.kernels
         self._code = LoadedCode(object_code)
         self.functions = [_KernelType(self._code.get_address(x.name)) for x in self.kernels]
+        # The columns that the kernels read, by table, and the layouts in which a run may read them.
+        self.columns = _list_read_columns(self.kernels)
         self.partition, self.layouts = derive_partition(plan, snapshot.schema)
-        self.scratch_bytes = max(kernel.scratch_bytes for kernel in self.kernels)
+        self.scratch_bytes = max(mmap.PAGESIZE, *(kernel.scratch_bytes for kernel in self.kernels))
+        # The most time of a heavy tile, for each step that its highest table has.
+        last = self.kernels[-1]
+        self.heavy_step_seconds = last.count_tile_seconds() / last.max_step_count
 
-    @property
-    def patient_seconds(self) -> float:
-        """The most time that one light patient adds to the scan of one run."""
-        return max(kernel.count_patient_seconds() for kernel in self.list_kernels("light"))
+    def count_scan_seconds(self, splits_segments: bool = True) -> float:
+        """Return the most time that one patient adds to one run's scan of any light morsels."""
+        return max(x.count_patient_seconds(splits_segments) for x in self.list_kernels("light"))
 
-    @property
-    def heavy_step_seconds(self) -> float:
-        """The most time of a heavy tile, for each step that its highest table has."""
-        kernel = self.kernels[-1]
-        cycles = (kernel.fixed_cycles + kernel.variable_cycles) * LANE_COUNT / kernel.lane_count
-        return cycles * CYCLE_SECONDS / kernel.max_step_count
+    def count_binding_seconds(self) -> float:
+        """Return the most time that one patient's own texts add to the binding of one run."""
+        calls = list_calls(item for kernel in self.kernels for item in kernel.arguments)
+        durations = [call.text_seconds for call in calls]
+        # The plan's own estimate includes the time of the functions that DuckDB evaluates.
+        seconds = self.plan.patient_seconds * (math.inf in durations)
+        return seconds + MAX_OWN_TEXT_COUNT * sum(filter(math.isfinite, durations))
 
     def list_kernels(self, region: str) -> Sequence[Kernel]:
         """Return the kernels that share the tiles of a region."""
@@ -121,17 +126,33 @@ class CompiledStatistic:
 
     def execute(self, parameters: Parameters) -> NDArray[np.int64]:
         """Return the exact components over all patients."""
-        return self.execute_batch([parameters], range(len(self.snapshot.segments)))[0]
+        return self.execute_batch([parameters])[0]
 
     def execute_batch(
-        self, batch: Sequence[Parameters], segment_indexes: Iterable[int]
+        self,
+        batch: Sequence[Parameters],
+        part_index: int = 0,
+        part_count: int = 1,
+        pads_heavy_tiles: bool = False,
     ) -> list[NDArray[np.int64]]:
-        """Return the exact components of each of batch over some segments, in one pass."""
+        """Return the exact components of each of batch over one part, in one pass.
+
+        The parts add up, but they are not those of the interpreter.
+        """
         keys = [tuple(sorted(parameters.items())) for parameters in batch]
         runs = {key: BoundRun(self, dict(key)) for key in dict.fromkeys(keys)}
-        scan_morsels(list(runs.values()), list_morsels(segment_indexes))
+        morsels = list_morsels(len(self.snapshot.segments), part_index, part_count)
+        scan_morsels(list(runs.values()), morsels, pads_heavy_tiles)
         values = {key: run.read_values() for key, run in runs.items()}
         return [values[key] for key in keys]
+
+
+def _list_read_columns(kernels: Sequence[Kernel]) -> dict[str, set[str]]:
+    columns: dict[str, set[str]] = {}
+    for key in (key for kernel in kernels for key in kernel.arrays):
+        if isinstance(key, StoredArray):
+            columns.setdefault(key.table, set()).update([key.column] if key.column else [])
+    return columns
 
 
 class BoundRun:
@@ -147,6 +168,7 @@ class BoundRun:
         self._arguments = [
             np.array(list(map(_encode_argument, x)), np.uint64) for x in self._inputs
         ]
+        self._array_lists: list[NDArray[np.uint64]] = []
         self._totals = [allocate_totals(kernel.total_count) for kernel in statistic.kernels]
 
     def read_values(self) -> NDArray[np.int64]:
@@ -154,22 +176,21 @@ class BoundRun:
         first, *others = map(Kernel.read_values, self.statistic.kernels, self._totals)
         return sum(others, first)
 
-    def prepare_calls(self, tile_set: TileSet, region: str) -> list[Callable[[int, int], None]]:
-        """Return functions that add a range of the tiles in region. They must not be kept."""
-        statistic, calls, min_step_count = self.statistic, [], 0
+    def prepare_calls(self, tile_set: TileSet, region: str) -> list[Callable[..., None]]:
+        """Return functions that add a range of the tiles in region, until the next such call."""
+        statistic, calls, min_step_count = self.statistic, list[Callable[..., None]](), 0
+        self._array_lists = []
         for kernel in statistic.list_kernels(region):
             index = statistic.kernels.index(kernel)
             arrays = [
                 _describe_array(statistic.snapshot, tile_set, kernel, x) for x in kernel.arrays
             ]
-            buffers = np.array(arrays, np.uint64), self._arguments[index], self._totals[index]
+            self._array_lists.append(np.array(arrays, np.uint64))
+            buffers = self._array_lists[-1], self._arguments[index], self._totals[index]
             addresses = *map(_get_address, buffers), get_scratch_address(kernel)
-            call = functools.partial(statistic.functions[index], *addresses, min_step_count)
-            # The call holds the memory that it reads.
-            call.__dict__["buffers"] = buffers, getattr(_thread_state, "scratch", None)
-            calls.append(call)
+            calls.append(functools.partial(statistic.functions[index], *addresses, min_step_count))
             min_step_count = kernel.max_step_count + 1
-        return calls  # type: ignore[return-value]
+        return calls
 
 
 def _encode_argument(value: Any) -> int:
@@ -185,55 +206,40 @@ def _get_array(tile_set: TileSet, name: str) -> NDArray[Any]:
 def _describe_array(snapshot: Snapshot, tile_set: TileSet, kernel: Kernel, key: Hashable) -> int:
     if isinstance(key, NullCode):
         return snapshot.get_table(key.table).columns[key.column].value_count
-    if not isinstance(key, StepCount):
-        return _get_address(_get_array(tile_set, str(key)))
-    columns, step_counts = snapshot.get_table(key.table).columns, []
-    for name in kernel.arrays:
-        if (
-            isinstance(name, str)
-            and name.startswith(f"{key.table}/")
-            and name != get_offsets_name(key.table)
-        ):
-            column = columns.get(name.partition("/")[2])
-            bit_width = get_bit_width(column.value_count) if column else 1
-            step_counts.append(_get_array(tile_set, name).nbytes * 8 // (LANE_COUNT * bit_width))
-    return min(step_counts, default=0)
-
-
-def _list_block_bounds(
-    tile_set: TileSet, partition: Partition, morsel: Morsel, step_count: int
-) -> list[int]:
-    """Return the first tile of each block of the morsel, and then the end of the last."""
-    tiles: range = getattr(tile_set.locate_partition(partition.number), morsel.region)
-    names = [get_offsets_name(table) for table, _ in partition.layout.tables]
-    offsets = [tile_set.arrays[name] for name in names if name in tile_set.arrays]
-    tile_count = min(
-        len(_get_array(tile_set, SEEDS_NAME)) // LANE_COUNT, *(len(x) - 1 for x in offsets)
+    if isinstance(key, StepCount):
+        arrays = (x for x in kernel.arrays if isinstance(x, StoredArray) and x.table == key.table)
+        step_counts = (_get_array(tile_set, x.name).nbytes // x.step_bytes for x in arrays)
+        return min(step_counts, default=0)
+    return _get_address(
+        _get_array(tile_set, key.name if isinstance(key, StoredArray) else str(key))
     )
-    if not 0 <= tiles.start <= tiles.stop <= tile_count:
-        raise SnapshotError("a partition has tiles that its arrays lack")
-    # Adding the tile's index gives a tile without steps a share too.
-    ends = np.arange(len(tiles) + 1) + sum(
-        x[tiles.start : tiles.stop + 1] - x[tiles.start] for x in offsets
-    )
-    first, end = (int(int(ends[-1]) * share) for share in (morsel.start, morsel.end))
-    bounds = np.searchsorted(ends, np.append(np.arange(first, end, step_count), end))
-    return list(dict.fromkeys((bounds + tiles.start).tolist()))
 
 
-def scan_morsels(runs: Sequence[BoundRun], morsels: Iterable[Morsel]) -> None:
-    """Add morsels to runs of any statistics on one snapshot. Those of a partition share a pass."""
+def scan_morsels(
+    runs: Sequence[BoundRun], morsels: Iterable[Morsel], pads_heavy_tiles: bool = False
+) -> None:
+    """Add morsels to runs of any statistics on one snapshot. Those of a partition share a pass.
+
+    With pads_heavy_tiles, a heavy morsel takes the CPU time of its public capacity.
+    """
+    reserve_scratch(max(run.statistic.scratch_bytes for run in runs))
     groups: dict[Partition, list[BoundRun]] = {}
     for run in runs:
         groups.setdefault(run.partition, []).append(run)
     for morsel, (partition, group) in itertools.product(morsels, groups.items()):
         tile_set = group[0].statistic.snapshot.get_tile_set(morsel.segment_index, partition.layout)
-        step_count = SHARED_BLOCK_STEP_COUNT if group[1:] else _LONE_BLOCK_STEP_COUNT
-        bounds = _list_block_bounds(tile_set, partition, morsel, step_count)
+        _get_array(tile_set, SEEDS_NAME)
         calls = [call for run in group for call in run.prepare_calls(tile_set, morsel.region)]
-        for first, end in itertools.pairwise(bounds):
+        end_time = 0.0
+        if pads_heavy_tiles and morsel.region == "heavy":
+            step_seconds = sum(run.statistic.heavy_step_seconds for run in group)
+            end_time = time.thread_time() + tile_set.get_heavy_capacity() * step_seconds
+        step_count = SHARED_BLOCK_STEP_COUNT if group[1:] else _LONE_BLOCK_STEP_COUNT
+        for first, end in list_blocks(tile_set, partition, morsel, step_count):
             for call in calls:
                 call(first, end)
+        while end_time and time.thread_time() < end_time:
+            pass
 
 
 def compile_plan(

@@ -60,6 +60,8 @@ class Kernel(NamedTuple):
     # The most cycles for lane_count patients, in code that any rows execute and in other code.
     fixed_cycles: float
     variable_cycles: float
+    # The most cycles that are spent on one lane separately.
+    lane_cycles: float
 
     def read_values(self, totals: NDArray[np.int64]) -> NDArray[np.int64]:
         """Return the exact components, from the totals that the kernel has added to."""
@@ -67,15 +69,23 @@ class Kernel(NamedTuple):
         counts = np.array([count for _, counts in results for count in counts], np.int64)
         return np.concatenate([*(array for arrays, _ in results for array in arrays), counts])
 
-    def count_patient_seconds(self) -> float:
-        """Return the most time that one patient adds, if the kernel takes her tile.
+    def count_tile_seconds(self) -> float:
+        """Return the most time of one tile."""
+        cycles = self.fixed_cycles + self.variable_cycles + self.lane_count * self.lane_cycles
+        return cycles * LANE_COUNT / self.lane_count * CYCLE_SECONDS
 
-        She changes two tiles. One is new at worst. The other is at most as much higher as their
-        class is wide, and its values may go from the cheapest to the costliest.
+    def count_patient_seconds(self, splits_segments: bool) -> float:
+        """Return the most time that one patient adds to a scan of the light tiles.
+
+        She changes two tiles. One is at most as much higher as their class is wide, and its values
+        may go from the cheapest to the costliest. The other is new at worst. If segments are split
+        into parts, it may instead be a full tile that moves into a part.
         """
-        if self.lane_count == 1:
-            return (self.fixed_cycles * LANE_COUNT * 2 + self.variable_cycles) * CYCLE_SECONDS
-        return ((1 + _CLASS_WIDTH) * self.fixed_cycles + 2 * self.variable_cycles) * CYCLE_SECONDS
+        changed_cycles = _CLASS_WIDTH * self.fixed_cycles + self.variable_cycles
+        changed_seconds = changed_cycles * LANE_COUNT / self.lane_count * CYCLE_SECONDS
+        other_lane_count = -1 if splits_segments else LANE_COUNT - 1
+        other_seconds = other_lane_count * self.lane_cycles * CYCLE_SECONDS
+        return changed_seconds + self.count_tile_seconds() - other_seconds
 
 
 class Program(NamedTuple):
@@ -123,6 +133,7 @@ def _emit_kernel(
         compilers,
         function.fixed_cycles,
         function.variable_cycles,
+        function.lane_cycles,
     )
     return kernel, f"{header} {{\n{function.render_body()}\nret void\n}}"
 

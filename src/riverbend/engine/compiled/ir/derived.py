@@ -18,8 +18,24 @@ _Item = TypeVar("_Item")
 _MAX_CACHED_ENTRY_COUNT = 1 << 21
 # What a cached result costs beside its entries.
 _RESULT_ENTRY_COUNT = 32
+# The time of one pass over a list in Python, for each entry.
+_DEFAULT_TEXT_SECONDS = 2e-7
+_text_seconds: dict[object, float] = {len: 0}
 # By table and column.
 StoredTexts = Mapping[tuple[str, str], Sequence[str]]
+
+
+def declare_text_seconds(seconds: float) -> Callable[[_Item], _Item]:
+    """Declare a function's time for each text of a private dictionary, if it is not the default.
+
+    With 0 it reads no dictionary in full, and its result is no table over one.
+    """
+
+    def declare_function(function: _Item) -> _Item:
+        _text_seconds[function] = seconds
+        return function
+
+    return declare_function
 
 
 class Derived(Generic[_Result]):
@@ -34,6 +50,9 @@ class Derived(Generic[_Result]):
         names = {name for item in inputs for name in item.parameter_names}
         self.parameter_names: tuple[str, ...] = tuple(sorted(names))
         self.is_private: bool = any(item.is_private for item in inputs)
+        # The time of this call for each private text, which is 0 unless it reads all of them.
+        is_table = any(item.text_seconds or item.function is _read_stored_texts for item in inputs)
+        self.text_seconds: float = is_table and _text_seconds.get(function, _DEFAULT_TEXT_SECONDS)
         self._hash = hash((function, arguments))
 
     def __hash__(self) -> int:
@@ -54,6 +73,16 @@ class Derived(Generic[_Result]):
     def compute_static(self) -> _Result:
         """Return the result, which is_static."""
         return _STATIC_RESOLVER.resolve_input(self, {})
+
+
+def list_calls(roots: Iterable[Derived[Any]]) -> set[Derived[Any]]:
+    """Return roots and all their arguments that are Derived."""
+    calls, stack = set(), list(roots)
+    while stack:
+        if (call := stack.pop()) not in calls:
+            calls.add(call)
+            stack += (item for item in call.arguments if isinstance(item, Derived))
+    return calls
 
 
 def _select_parameters(*names: str) -> Parameters:

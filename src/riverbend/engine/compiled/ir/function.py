@@ -21,6 +21,8 @@ _Result = TypeVar("_Result")
 OPERATION_CYCLES, LOAD_CYCLES, STORE_CYCLES = 0.5, 0.5, 1.0
 SCALAR_CYCLES = 0.25
 _REGISTER_BITS: dict[InstructionSet, int] = {"avx512": 512, "avx2": 256, "portable": 128}
+# This bounds the time of an emission to about a second.
+_MAX_NAME_COUNT = 100_000
 _PAGE_BYTES = 4096
 # The first elements of arrays that are this far apart are in different cache sets.
 _ARRAY_GAP_BYTES = 576
@@ -53,6 +55,9 @@ class Function:
         # How often the current block runs for one tile at most, and whether values decide that.
         self.frequency, self.depends_on_values = 1.0, False
         self.fixed_cycles = self.variable_cycles = 0.0
+        # The cycles that are spent on each lane separately, for one lane.
+        self.lane_cycles = 0.0
+        self.is_discarding = False
         # The offset and the size of each scratch array.
         self.scratch_arrays: list[tuple[int, int]] = []
         self.scratch_bytes = self.total_count = 0
@@ -64,7 +69,9 @@ class Function:
 
     def create_name(self, prefix: str) -> str:
         """Return a new name of a value or a block."""
-        return f"{prefix}{next(self._counter)}"
+        if (number := next(self._counter)) > _MAX_NAME_COUNT:
+            raise UnsupportedPlanError(f"a kernel has over {_MAX_NAME_COUNT} instructions")
+        return f"{prefix}{number}"
 
     def reserve_scratch(self, byte_count: int) -> int:
         """Return the offset of a new array. An unused page follows it, for tests to protect."""
@@ -109,6 +116,12 @@ def add_cycles(cycles: float) -> None:
         function.variable_cycles += cycles * function.frequency
     else:
         function.fixed_cycles += cycles * function.frequency
+
+
+def add_lane_cycles(cycles: float) -> None:
+    """Count cycles that each execution of the current block may spend on each single lane."""
+    function = get_function()
+    function.lane_cycles += cycles * function.frequency
 
 
 def append_line(text: str, cycles: float = 0) -> None:
@@ -156,9 +169,14 @@ def emit_in_entry() -> contextlib.AbstractContextManager[None]:
     return _redirect_lines(function.entry, [function.entry_scope])
 
 
-def discard_lines() -> contextlib.AbstractContextManager[None]:
+@contextlib.contextmanager
+def discard_lines() -> Iterator[None]:
     """Discard the emitted code, of which only types and ranges are needed."""
-    return _redirect_lines([], [*get_function().scopes, {}])
+    function = get_function()
+    was_discarding, function.is_discarding = function.is_discarding, True
+    with _redirect_lines([], [*function.scopes, {}]):
+        yield
+    function.is_discarding = was_discarding
 
 
 def get_bit_count(element: Element) -> int:

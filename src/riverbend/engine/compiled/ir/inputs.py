@@ -1,35 +1,42 @@
 """Passes derived numbers and tables, and the arrays of a segment, to compiled code."""
 
+import contextlib
 import struct
-from collections.abc import Callable, Hashable, Sequence
-from typing import Any, NamedTuple, TypeVar
+from collections.abc import Hashable, Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from riverbend.engine.compiled.ir.control import Scalar, compute_address, load_scalar
-from riverbend.engine.compiled.ir.derived import Derived
+from riverbend.engine.compiled.ir.control import Scalar, compute_address
+from riverbend.engine.compiled.ir.derived import Derived, declare_text_seconds
 from riverbend.engine.compiled.ir.function import (
     Element,
     broadcast_operand,
     emit,
+    emit_effect,
     emit_in_entry,
     get_function,
     memoize,
 )
 from riverbend.engine.compiled.ir.values import Value, choose_element, to_value
 
-_Item = TypeVar("_Item")
 # A table is a multiple of this many entries long, so that kernels can load whole registers.
 TABLE_ALIGNMENT = 64
 _DTYPES: dict[Element, str] = {"i16": "<u2", "i32": "<u4", "i64": "<u8", "double": "<f8"}
 
 
 def _load_argument(derived: Derived[int | NDArray[Any]], type_name: str) -> str:
-    arguments = get_function().arguments
-    index = arguments.setdefault(derived, len(arguments))
+    return _load_entry("%arguments", get_function().arguments, derived, type_name)
+
+
+def _load_entry(base: str, indexes: dict[Hashable, int], key: Hashable, type_name: str) -> str:
+    if get_function().is_discarding:
+        # Discarded code adds no input, so a column that only decides an order is never loaded.
+        return memoize((base, key), lambda: emit_effect("", 0))
+    index = indexes.setdefault(key, len(indexes))
     with emit_in_entry():
-        return emit(f"load {type_name}, ptr {compute_address('%arguments', index, 8)}", 0)
+        return emit(f"load {type_name}, ptr {compute_address(base, index, 8)}", 0)
 
 
 def _encode_double(number: float) -> int:
@@ -50,7 +57,7 @@ def pass_number(derived: Derived[Any], low: float, high: float) -> Value:
         return to_value((float if is_double else int)(derived.compute_static()))
     element = "double" if is_double else choose_element(int(low), int(high))
     operand = _load_argument(Derived(_encode_double, derived) if is_double else derived, element)
-    with emit_in_entry():
+    with contextlib.nullcontext() if get_function().is_discarding else emit_in_entry():
         return Value(broadcast_operand(operand, element), element, low, high, is_uniform=True)
 
 
@@ -69,6 +76,7 @@ def _encode_table(entries: Sequence[float], element: Element, min_length: int) -
     return table
 
 
+@declare_text_seconds(0)
 def _get_last_index(table: NDArray[Any]) -> int:
     # The last entry is the padding of a gather.
     return len(table) - 2
@@ -83,16 +91,9 @@ def pass_table(entries: Derived[Any], element: Element, min_length: int = 0) -> 
 
 def pass_array(key: Hashable) -> str:
     """Return the address that the caller passes for key in each segment."""
-    return _load_array_entry(key, lambda address: emit(f"load ptr, ptr {address}", 0))
+    return _load_entry("%arrays", get_function().arrays, key, "ptr")
 
 
 def pass_array_length(key: Hashable) -> Scalar:
     """Return the number that the caller passes for key in each segment."""
-    return _load_array_entry(key, load_scalar)
-
-
-def _load_array_entry(key: Hashable, load: Callable[[str], _Item]) -> _Item:
-    arrays = get_function().arrays
-    index = arrays.setdefault(key, len(arrays))
-    with emit_in_entry():
-        return memoize(("array", key), lambda: load(compute_address("%arrays", index, 8)))
+    return Scalar(_load_entry("%arrays", get_function().arrays, key, "i64"))

@@ -37,9 +37,14 @@ from riverbend.engine.compiled.operators.scans import TileReader
 from riverbend.engine.compiled.operators.sorting import order_rows
 from riverbend.engine.compiled.operators.tallies import Tally
 from riverbend.engine.compiled.scalars.doubles import compute_square_root
-from riverbend.engine.compiled.scalars.expressions import Row, evaluate, test_condition
-from riverbend.engine.compiled.scalars.keys import find_value
+from riverbend.engine.compiled.scalars.expressions import (
+    Row,
+    evaluate,
+    find_expression,
+    test_condition,
+)
 from riverbend.engine.compiled.scalars.lookups import derive_constant, look_up
+from riverbend.engine.compiled.scalars.text_tests import match_prefix
 from riverbend.model.expressions import BOOLEAN, INTEGER, Column, Expression
 from riverbend.model.relations import Aggregate, Definition, list_scans
 from riverbend.model.release import CLIPPING_UNIT, Key
@@ -50,12 +55,13 @@ _COUNT, _POSITION = Column("#count", INTEGER), Column("#position", INTEGER)
 _SQUARE = Column("#square", INTEGER)
 
 
-def _find_key_index(key: Key, value: Value) -> Value:
-    """Return the index of value among those of key, or NULL."""
+def _find_key_index(key: Key, node: Expression, row: Row) -> Value:
+    """Return the index of the value of node among those of key, or NULL."""
     items = tuple(item for item in key.values if item is not None)
-    index = find_value(value, derive_constant(items), len(items))
+    index = find_expression(node, row, derive_constant(items), len(items))
     if len(items) == len(key.values):
         return index
+    value = evaluate(match_prefix(node)[0], row)
     indexes = tuple(number for number, item in enumerate(key.values) if item is not None)
     has_cell = index.valid | ~value.valid
     index = look_up(index, derive_constant(indexes))
@@ -118,7 +124,7 @@ class AggregationCompiler:
         """Return row with its CELL. Setting the flags again for the same row changes nothing."""
         aggregation, cell = self._aggregation, to_value(0)
         for expression, key in zip(aggregation.keys, aggregation.table.keys, strict=True):
-            cell = cell * len(key.values) + _find_key_index(key, evaluate(expression, row))
+            cell = cell * len(key.values) + _find_key_index(key, expression, row)
         if aggregation.counts_without_cell:
             self._lacks_cell.set_lanes(row.mask & ~cell.valid)
         selected = row.select_lanes(cell.valid & test_condition(sample.condition, row))

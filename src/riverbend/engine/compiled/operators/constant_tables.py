@@ -1,12 +1,13 @@
 """Code lists and other constant tables. A lookup gives each left row its candidate rows."""
 
 import itertools
+import math
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
 from riverbend.engine.compiled.ir.control import Scalar
-from riverbend.engine.compiled.ir.derived import Derived
+from riverbend.engine.compiled.ir.derived import Derived, declare_text_seconds
 from riverbend.engine.compiled.ir.masks import TRUE, Mask
 from riverbend.engine.compiled.ir.values import (
     Value,
@@ -16,10 +17,13 @@ from riverbend.engine.compiled.ir.values import (
 )
 from riverbend.engine.compiled.operators.rows import Rows, create_single_rows, list_columns
 from riverbend.engine.compiled.operators.searched_joins import JoinSides
-from riverbend.engine.compiled.scalars.expressions import Row, evaluate
-from riverbend.engine.compiled.scalars.keys import find_value
+from riverbend.engine.compiled.scalars.expressions import Row, evaluate, find_expression
 from riverbend.engine.compiled.scalars.lookups import look_up
-from riverbend.engine.compiled.scalars.tabulation import find_domain, look_up_results
+from riverbend.engine.compiled.scalars.tabulation import (
+    evaluate_entries,
+    find_domain,
+    look_up_results,
+)
 from riverbend.engine.compiled.scalars.texts import list_distinct_values
 from riverbend.engine.compiled.scalars.uniforms import derive_parameters_of, derive_uniforms
 from riverbend.model.expressions import BOOLEAN, INTEGER, Column, Constant, Expression, Operation
@@ -79,14 +83,26 @@ def _group_equal_rows(keys: Sequence[Any], values: Sequence[Any]) -> _Matches:
     return list(matches.values())
 
 
+@declare_text_seconds(math.inf)
 def _query_matches(
     condition: Expression, columns: Sequence[Column], parameters: Parameters, *values: Sequence[Any]
 ) -> _Matches:
     """The first of columns is the key, and the others are those of the constant rows."""
-    keys, row_count = values[0], len(values[1])
+    query = partial(_query_key_matches, condition, columns, parameters, values[1:])
+    return evaluate_entries(query, values[0], ())
+
+
+def _query_key_matches(
+    condition: Expression,
+    columns: Sequence[Column],
+    parameters: Parameters,
+    values: Sequence[Sequence[Any]],
+    keys: Sequence[Any],
+) -> list[Any]:
+    row_count = len(values[0])
     sides = (
         [(_KEY_INDEX, range(len(keys))), (columns[0], keys)],
-        [(_ROW_INDEX, range(row_count)), *zip(columns[1:], values[1:], strict=True)],
+        [(_ROW_INDEX, range(row_count)), *zip(columns[1:], values, strict=True)],
     )
     tables = (f"(SELECT {', '.join(itertools.starmap(render_values, side))})" for side in sides)
     test = render_total_expression(condition, parameters)
@@ -163,7 +179,7 @@ def find_candidates(
 
 def _find_equal_rows(table: ConstantTable, key: Expression, values: Derived[Any], row: Row) -> Rows:
     keys = Derived(list_distinct_values, values)
-    index = find_value(evaluate(key, row), keys, table.row_count).mask_lanes(row.mask)
+    index = find_expression(key, row, keys, table.row_count).mask_lanes(row.mask)
     return _look_up_matches(table, Derived(_group_equal_rows, keys, values), index)
 
 

@@ -1,5 +1,6 @@
 """Reads the stored columns of one tile. storage/tiles/tile_set.py describes the arrays."""
 
+from collections.abc import Hashable
 from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
@@ -50,6 +51,15 @@ _BYTES_PER_CYCLE = 4
 _ELEMENTS: dict[int, Element] = {8: "i8", 16: "i16", 32: "i32", 64: "i64"}
 
 
+class StoredArray(NamedTuple):
+    """An array with an entry for each slot. column is empty for the bitmap of present rows."""
+
+    table: str
+    column: str
+    name: str
+    step_bytes: int
+
+
 class StepCount(NamedTuple):
     """Stands for the number of steps that all of a table's arrays have in a segment."""
 
@@ -96,13 +106,13 @@ class TileReader:
     def scan_rows(self, admitted: Mask, scan: Scan) -> Rows:
         """Return the rows of the patients in admitted."""
         table = self._tables[scan.table_index]
-        first, count = self._locate_steps(scan.table_index)
+        name, (first, count) = table.schema.table, self._locate_steps(scan.table_index)
         max_count = min(self._max_step_count, table.schema.get_patient_row_limit())
 
         def read_row(index: Scalar) -> Row:
             # The arrays are padded, so the step after the last one is readable.
             step = first + index.limit(count)
-            mask = self._load_plane(get_presence_name(table.schema.table), step) & admitted
+            mask = self._load_plane(name, "", get_presence_name(name), step) & admitted
             readers: dict[Expression, ColumnReader] = {
                 column: partial(self._load_column, table, table.columns[source], step)
                 for column, source in zip(scan.columns, scan.sources, strict=True)
@@ -116,18 +126,19 @@ class TileReader:
         step_count = replace(count.limit(max_count), is_fixed=True)
         return Rows(step_count, max_count, read_row, is_dense=True)
 
-    def _load_plane(self, name: str, step: Scalar) -> Mask:
-        address = compute_address(pass_array(name), step, LANE_COUNT // 8)
-        add_cycles(LANE_COUNT / 8 / _BYTES_PER_CYCLE)
+    def _load_plane(self, table: str, column: str, name: str, step: Scalar) -> Mask:
+        array = StoredArray(table, column, name, LANE_COUNT // 8)
+        address = compute_address(pass_array(array), step, array.step_bytes)
+        add_cycles(array.step_bytes / _BYTES_PER_CYCLE)
         return unpack_bits(load_scalar(address, f"i{LANE_COUNT}") >> self.lane)
 
-    def _load_codes(self, name: str, step: Scalar, bit_width: int, max_code: int) -> Value:
+    def _load_codes(self, key: Hashable, step: Scalar, bit_width: int, max_code: int) -> Value:
         stride, stored = LANE_COUNT * bit_width // 8, _ELEMENTS[bit_width]
-        address = compute_address(pass_array(name), step, stride)
+        address = compute_address(pass_array(key), step, stride)
         add_cycles(stride / _BYTES_PER_CYCLE)
         if get_function().lane_count == 1:
             address = compute_address(address, self.lane, bit_width // 8)
-        elif name != SEEDS_NAME:
+        elif key != SEEDS_NAME:
             for offset in range(_PREFETCH_BYTES, _PREFETCH_BYTES + stride, _CACHE_LINE_BYTES):
                 options = (("i32", item) for item in "031")
                 target = "ptr", compute_address(address, offset, 1)
@@ -154,13 +165,18 @@ class TileReader:
             if column.type == "text":
                 texts = derive_stored_texts(schema.table, stored.name)
                 dictionary = Dictionary(texts, value_count, NOMINAL_DICTIONARY_SIZE)
-        planes = tuple(self._load_plane(name, step) for name in names if stored.plane_count)
+        planes = tuple(
+            self._load_plane(schema.table, stored.name, x, step)
+            for x in names
+            if stored.plane_count
+        )
         if planes:
             codes = to_value(0)
             for bit, plane in enumerate(planes):
                 codes = select_value(plane, apply_bits("or", codes, 1 << bit, 7), codes)
         else:
-            codes = self._load_codes(names[0], step, bit_width, value_count)
+            array = StoredArray(schema.table, stored.name, names[0], LANE_COUNT * bit_width // 8)
+            codes = self._load_codes(array, step, bit_width, value_count)
         valid = ~codes.equals(null_code) if stored.has_nulls else TRUE
         value = replace(codes.with_range(0, value_count - 1), valid=valid, planes=planes)
         if column.type == "boolean":

@@ -22,9 +22,10 @@ from riverbend.engine.compiled.ir.control import (
 )
 from riverbend.engine.compiled.ir.function import (
     Element,
-    add_cycles,
+    add_lane_cycles,
     append_line,
     call_intrinsic,
+    count_registers,
     emit,
     emit_effect,
     get_bit_count,
@@ -107,10 +108,19 @@ class Tally:
         cost = slot_count * (1 + 3 * len(addends)) * (1 if max_row_count == 1 else 2)
         is_direct = slot_count == 1 or cost <= _MAX_DIRECT_COST
         self._flush, self._copy_count = self._flush_by_row, 1
+        is_cached = slot_count * self._width <= _MAX_CACHED_TOTAL_COUNT
+        # What a flush spends on each row.
+        self._row_cycles = self._width * _ADDITION_CYCLES + (
+            0.0 if is_cached else _CACHE_MISS_CYCLES
+        )
         if is_direct or (not addends and slot_count <= _MAX_PLANE_SLOT_COUNTS[instruction_set]):
             self._flush, self._copy_count = self._flush_by_planes, _VECTOR_COPY_COUNT
+            self._row_cycles = (0.5 + slot_count / 128) * count_registers("i16")
         elif slot_count <= _MAX_PASS_SLOT_COUNTS[instruction_set]:
             self._flush, self._copy_count = self._flush_by_slot, _VECTOR_COPY_COUNT
+            self._row_cycles = (
+                slot_count * self._width * count_registers("i64") / function.lane_count
+            )
         elif slot_count <= _MAX_COPIED_SLOT_COUNT:
             self._copy_count = _SCALAR_COPY_COUNT
         self._total_count = slot_count * self._width * self._copy_count
@@ -151,10 +161,7 @@ class Tally:
         """After a tile, add the queued rows if there are many or if the call ends."""
         if not self._queues:
             return
-        # The rows of other patients are added in any case, so only her own are counted.
-        is_cached = self._total_count <= _MAX_CACHED_TOTAL_COUNT
-        row_cycles = self._width * _ADDITION_CYCLES + (0 if is_cached else _CACHE_MISS_CYCLES)
-        add_cycles(self._max_row_count * row_cycles)
+        add_lane_cycles(self._max_row_count * self._row_cycles)
         length = self._length.read_count()
         with scale_frequency(0), branch_if((length > _FLUSH_ROW_COUNT - 1) | is_last_tile):
             self._flush(length)

@@ -6,6 +6,7 @@ from dataclasses import replace
 
 from riverbend.engine.compiled.ir.control import Counter, compute_address, loop_until_exit
 from riverbend.engine.compiled.ir.function import (
+    add_lane_cycles,
     append_line,
     apply_operation,
     emit_effect,
@@ -62,7 +63,7 @@ def call_library(name: str, arguments: Sequence[Value], mask: Mask) -> Value:
     for array, argument in zip(arrays, arguments, strict=True):
         store_vector(argument.operand, array, "double")
     remaining = Counter((mask & valid).pack_bits())
-    # The calls of the other lanes are made in any tile, so one patient adds only her own.
+    add_lane_cycles(_REMAINDER_CYCLES if name == "remainder" else _LIBRARY_CYCLES)
     with loop_until_exit(1) as loop:
         loop.exit_unless(bits := remaining.read_count())
         following = bits & (bits - 1)
@@ -71,8 +72,7 @@ def call_library(name: str, arguments: Sequence[Value], mask: Mask) -> Value:
         addresses = [compute_address(array, lane, 8) for array in arrays]
         operands = (("double", emit_effect(f"load double, ptr {item}", 1)) for item in addresses)
         call = format_call(LIBRARY_FUNCTIONS[name], "double", *operands)
-        cycles = _REMAINDER_CYCLES if name == "remainder" else _LIBRARY_CYCLES
-        result = emit_effect(f"{call} nobuiltin", cycles)
+        result = emit_effect(f"{call} nobuiltin", 0)
         append_line(f"store double {result}, ptr {addresses[0]}", 1)
     return check_finite(load_vector(arrays[0], "double"), valid)
 

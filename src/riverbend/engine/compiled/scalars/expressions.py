@@ -19,16 +19,17 @@ from riverbend.engine.compiled.ir.values import (
     to_value,
 )
 from riverbend.engine.compiled.scalars import dates, doubles
-from riverbend.engine.compiled.scalars.keys import encode_numbers
+from riverbend.engine.compiled.scalars.keys import encode_numbers, find_value
 from riverbend.engine.compiled.scalars.lookups import Ranges, test_ranges
 from riverbend.engine.compiled.scalars.tabulation import tabulate_expression
 from riverbend.engine.compiled.scalars.text_tests import (
     count_distinct_items,
     has_ranges,
     lower_text_test,
+    match_prefix,
     match_text_test,
 )
-from riverbend.engine.compiled.scalars.texts import unify_texts
+from riverbend.engine.compiled.scalars.texts import cut_text, unify_texts
 from riverbend.engine.compiled.scalars.uniforms import (
     count_max_items,
     derive_uniforms,
@@ -121,6 +122,14 @@ def test_condition(node: Expression | None, row: Row) -> Mask:
     return TRUE if node is None else evaluate(node, row).is_true
 
 
+def find_expression(
+    node: Expression, row: Row, items: Derived[Sequence[Any]], max_count: int
+) -> Value:
+    """Return the index of the value of node among up to max_count distinct items, or else NULL."""
+    text, length = (node, None) if node in row.columns else match_prefix(node)
+    return find_value(evaluate(text, row), items, max_count, length)
+
+
 def _has_instructions(node: Operation | Call) -> bool:
     if isinstance(node, Operation):
         return node.operator != "like"
@@ -136,6 +145,8 @@ def _needs_table(node: Expression) -> bool:
         return False
     if test := match_text_test(node):
         return _needs_table(test.text)
+    if (prefix := match_prefix(node))[1]:
+        return _needs_table(prefix[0])
     return not _has_instructions(node) or any(map(_needs_table, node.arguments))
 
 
@@ -185,6 +196,9 @@ def _lower_expression(node: Expression, row: Row) -> Value:
         return value
     if (test := match_text_test(node)) and has_ranges(test):
         return lower_text_test(test, evaluate(test.text, row))
+    text, length = match_prefix(node)
+    if length:
+        return cut_text(evaluate(text, row), length)
     if not _has_instructions(node):
         return _tabulate_call(node, row)
     if name == "in":

@@ -4,10 +4,25 @@ import struct
 from collections.abc import Sequence
 from typing import Any
 
+import numpy as np
+from numpy.typing import NDArray
+
 from riverbend.engine.compiled.ir.derived import Derived
+from riverbend.engine.compiled.ir.inputs import pass_number
+from riverbend.engine.compiled.ir.masks import FALSE, TRUE
 from riverbend.engine.compiled.ir.packing import to_integer
-from riverbend.engine.compiled.ir.values import Value, restrict_range
-from riverbend.engine.compiled.scalars.lookups import find_index, look_up
+from riverbend.engine.compiled.ir.values import (
+    Value,
+    apply_bits,
+    restrict_range,
+    select_value,
+    to_value,
+)
+from riverbend.engine.compiled.scalars.lookups import Ranges, find_index, get_range_field, look_up
+from riverbend.engine.compiled.scalars.text_tests import find_text_ranges
+
+# Testing this many ranges of codes takes as long as one gather.
+_MAX_TESTED_RANGE_COUNT = 32
 
 
 def encode_numbers(numbers: Sequence[Any], is_double: bool) -> list[int]:
@@ -18,22 +33,41 @@ def encode_numbers(numbers: Sequence[Any], is_double: bool) -> list[int]:
     return [word ^ 2**63 - 1 if word < 0 else word for word in words]
 
 
-def _index_texts(texts: Sequence[str], items: Sequence[str], absent_index: int) -> list[int]:
-    indexes = {item: index for index, item in enumerate(items)}
-    return [indexes.get(text, absent_index) for text in texts]
+def _index_ranges(ranges: Ranges, size: int, absent_index: int) -> NDArray[np.int64]:
+    table = np.full(size, absent_index)
+    for index, (start, end) in enumerate(ranges):
+        table[start:end] = index
+    return table
+
+
+def _find_text(value: Value, items: Derived[Any], max_count: int, length: int | None) -> Value:
+    assert value.dictionary
+    texts, max_size = value.dictionary.texts, value.dictionary.max_size
+    ranges = Derived(find_text_ranges, texts, length, "in", items)
+    if texts.is_static or max_count > _MAX_TESTED_RANGE_COUNT:
+        table = Derived(_index_ranges, ranges, Derived(len, texts), max_count)
+        return look_up(value, table, 0, max_count)
+    index = to_value(max_count)
+    for number in range(max_count):
+        fields = (Derived(get_range_field, ranges, number, flag) for flag in (False, True))
+        start, size = (pass_number(field, 0, max_size) for field in fields)
+        is_found = apply_bits("sub", value, start, 2 ** (16 if max_size < 2**16 else 32) - 1) < size
+        index = select_value(is_found, number, index)
+    return index
 
 
 def _order_numbers(numbers: Sequence[int]) -> list[int]:
     return sorted(range(len(numbers)), key=numbers.__getitem__)
 
 
-def find_value(value: Value, items: Derived[Sequence[Any]], max_count: int) -> Value:
-    """Return the index of value among up to max_count distinct items, or else NULL."""
+def find_value(
+    value: Value, items: Derived[Sequence[Any]], max_count: int, prefix_length: int | None = None
+) -> Value:
+    """Return the index of value, or of its prefix, among up to max_count distinct items, or NULL."""
     last_index = max(max_count - 1, 0)
     if value.dictionary:
-        table = Derived(_index_texts, value.dictionary.texts, items, last_index + 1)
-        index = look_up(value, table, 0, last_index + 1).with_validity(value.valid)
-        return restrict_range(index, 0, last_index)
+        index = _find_text(value, items, max_count, prefix_length).with_validity(value.valid)
+        return restrict_range(index, 0, last_index).mask_lanes(TRUE if max_count else FALSE)
     numbers = Derived(encode_numbers, items, value.element == "double")
     rank = find_index(to_integer(value), Derived(sorted, numbers), max_count)
     return look_up(rank, Derived(_order_numbers, numbers), 0, last_index).with_validity(rank.valid)

@@ -182,13 +182,14 @@ def test_entries(index: Value, entries: Derived[Any]) -> Mask:
     return ~look_up(index, entries, 0, 1).equals(0)
 
 
-def _get_range_field(ranges: Ranges, index: int, is_length: bool) -> int:
+def get_range_field(ranges: Ranges, index: int, is_length: bool) -> int:
+    """Return the start or the length of a range as a signed 64-bit integer, or 0 past the last."""
     start, end = ranges[index] if index < len(ranges) else (0, 0)
     return ((end - start if is_length else start) + 2**63) % 2**64 - 2**63
 
 
 def _flatten_ranges(ranges: Ranges, count: int) -> list[int]:
-    return [_get_range_field(ranges, i, flag) for i in range(count) for flag in (False, True)]
+    return [get_range_field(ranges, i, flag) for i in range(count) for flag in (False, True)]
 
 
 def _list_members(ranges: Ranges) -> list[int]:
@@ -222,7 +223,7 @@ def test_ranges(value: Value, ranges: Derived[Ranges], count: Derived[int], max_
         return Mask(apply_operation("icmp ult", element, offset, length))
 
     def pass_field(index: int, is_length: bool) -> str:
-        field = Derived(_get_range_field, ranges, index, is_length)
+        field = Derived(get_range_field, ranges, index, is_length)
         if field.is_static:
             return format_constant(field.compute_static(), element)
         return pass_number(field, 0, value.high - value.low + 1).operand

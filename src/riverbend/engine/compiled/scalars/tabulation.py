@@ -1,12 +1,14 @@
 """Evaluates an expression in DuckDB once for each possible input, and looks up its results."""
 
+import contextlib
 import itertools
+import logging
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from typing import Any, NamedTuple
 
-from riverbend.engine.compiled.ir.derived import Derived, Dictionary
+from riverbend.engine.compiled.ir.derived import Derived, Dictionary, declare_text_seconds
 from riverbend.engine.compiled.ir.inputs import pass_number
 from riverbend.engine.compiled.ir.masks import TRUE
 from riverbend.engine.compiled.ir.packing import Codec
@@ -18,7 +20,9 @@ from riverbend.model.expressions import Call, Column, Expression, Operation
 from riverbend.query.functions import MAX_TABLE_SIZE
 from riverbend.query.render.evaluation import evaluate_expression
 from riverbend.query.render.expression_sql import Parameters
+from riverbend.system.errors import InvalidRequestError
 
+_logger = logging.getLogger(__name__)
 # These are NULL only if an argument is.
 _TOTAL_FUNCTIONS = (
     *("like", "upper", "lower", "reverse", "length", "trim", "ltrim", "rtrim", "concat"),
@@ -54,13 +58,37 @@ def find_domain(value: Value) -> Domain | None:
     return Domain(index, Derived(_prepend_null, values), size + 1)
 
 
+def evaluate_entries(
+    evaluate: Callable[[Sequence[Any]], list[Any]], entries: Sequence[Any], default: Any
+) -> list[Any]:
+    """Return evaluate(entries), with default for each entry on which DuckDB raises an error.
+
+    No expression should raise one. But a run that failed for one patient's text would reveal it.
+    """
+    try:
+        return evaluate(entries)
+    except InvalidRequestError:
+        # An error without entries occurs on any data.
+        evaluate([])
+    if len(entries) > 1:
+        halves = entries[: len(entries) // 2], entries[len(entries) // 2 :]
+        return [result for half in halves for result in evaluate_entries(evaluate, half, default)]
+    # DuckDB also reports an interrupt as an error, which a second attempt does not have.
+    with contextlib.suppress(InvalidRequestError):
+        return evaluate(entries)
+    _logger.error("DuckDB raised an error for one entry of a lookup table, which is now NULL")
+    return [default]
+
+
+@declare_text_seconds(math.inf)
 def _evaluate_product(
     node: Expression, names: Sequence[str], parameters: Parameters, *domains: Sequence[Any]
 ) -> list[Any]:
-    if not all(domains):
-        return []
-    columns = domains if len(domains) == 1 else zip(*itertools.product(*domains), strict=True)
-    return evaluate_expression(node, dict(zip(names, columns, strict=True)), parameters)
+    def evaluate(rows: Sequence[Any]) -> list[Any]:
+        columns = {name: [row[index] for row in rows] for index, name in enumerate(names)}
+        return evaluate_expression(node, columns, parameters)
+
+    return evaluate_entries(evaluate, list(itertools.product(*domains)), None)
 
 
 def tabulate_expression(node: Expression, inputs: Mapping[Column, Value]) -> Value | None:

@@ -8,7 +8,7 @@ import bisect
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from riverbend.engine.compiled.ir.derived import Derived
+from riverbend.engine.compiled.ir.derived import Derived, declare_text_seconds
 from riverbend.engine.compiled.ir.values import Value, to_boolean
 from riverbend.engine.compiled.scalars.lookups import Ranges, test_ranges
 from riverbend.engine.compiled.scalars.uniforms import (
@@ -61,12 +61,17 @@ def match_text_test(node: Expression) -> TextTest | None:
         text, operands, name = operands[0], [text], MIRRORED_COMPARISONS.get(name, name)
     if not find_leaves(text).columns or any(find_leaves(item).columns for item in operands):
         return None
-    match text:
-        case Call("left", (source, Constant(int(length)))) | Call(
-            "substring", (source, Constant(1), Constant(int(length)))
+    return TextTest(*match_prefix(text), name, tuple(operands))
+
+
+def match_prefix(node: Expression) -> tuple[Expression, int | None]:
+    """Return the text and the length of which node is a prefix, or else node and None."""
+    match node:
+        case Call("left", (text, Constant(int(length)))) | Call(
+            "substring", (text, Constant(1), Constant(int(length)))
         ) if 0 < length < 2**30:
-            return TextTest(source, length, name, tuple(operands))
-    return TextTest(text, None, name, tuple(operands))
+            return text, length
+    return node, None
 
 
 def split_pattern(pattern: str) -> tuple[str, str]:
@@ -93,9 +98,11 @@ def has_ranges(test: TextTest) -> bool:
     return not any(split_pattern(item or "")[1].strip("%") for item in patterns)
 
 
-def _find_ranges(
+@declare_text_seconds(0)
+def find_text_ranges(
     texts: Sequence[str], prefix_length: int | None, name: str, operands: Sequence[str | None]
 ) -> Ranges:
+    """Return the indexes of texts that pass a TextTest, as a range for each distinct operand."""
     ranges = []
     for operand in dict.fromkeys(item for item in operands if item is not None):
         length, is_prefix = prefix_length, name == "starts_with"
@@ -127,7 +134,9 @@ def lower_text_test(test: TextTest, text: Value) -> Value:
     """Return the result of test, which has_ranges, for the value of its text."""
     assert text.dictionary
     operands = derive_uniforms(test.operands)
-    ranges = Derived(_find_ranges, text.dictionary.texts, test.prefix_length, test.name, operands)
+    ranges = Derived(
+        find_text_ranges, text.dictionary.texts, test.prefix_length, test.name, operands
+    )
     max_count = sum(map(count_max_items, test.operands))
     mask = test_ranges(text, ranges, Derived(count_distinct_items, operands), max_count)
     valid = text.valid if test.name == "in" else text.valid & lower_uniform(test.operands[0]).valid

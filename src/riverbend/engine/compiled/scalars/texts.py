@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from typing import Any
 
-from riverbend.engine.compiled.ir.derived import Derived, Dictionary
+from riverbend.engine.compiled.ir.derived import Derived, Dictionary, declare_text_seconds
 from riverbend.engine.compiled.ir.inputs import pass_number
 from riverbend.engine.compiled.ir.values import Value
 from riverbend.engine.compiled.scalars.lookups import look_up
@@ -16,11 +16,13 @@ def list_distinct_values(*lists: Iterable[Any]) -> list[Any]:
     return sorted(set().union(*lists) - {None})
 
 
+@declare_text_seconds(5e-7)
 def encode_texts(texts: Sequence[str | None], dictionary: Sequence[str]) -> list[int]:
     """Return the code of each of texts, and 0 for NULL."""
     return [0 if text is None else bisect.bisect_left(dictionary, text) for text in texts]
 
 
+@declare_text_seconds(0)
 def _encode_only_text(texts: Sequence[str], dictionary: Sequence[str]) -> int:
     return encode_texts(texts, dictionary)[0] if texts else 0
 
@@ -48,6 +50,27 @@ def recode_text(value: Value, dictionary: Dictionary) -> Value:
     else:
         code = look_up(value, Derived(encode_texts, *texts), 0, last_code)
     return replace(code, valid=value.valid, dictionary=dictionary, is_uniform=value.is_uniform)
+
+
+def _list_prefixes(texts: Sequence[str], length: int) -> list[str]:
+    return list(dict.fromkeys([text[:length] for text in texts]))
+
+
+def _number_prefixes(texts: Sequence[str], length: int) -> list[int]:
+    codes: dict[str, int] = {}
+    return [codes.setdefault(text[:length], len(codes)) for text in texts]
+
+
+def cut_text(value: Value, length: int) -> Value:
+    """Return the first length characters of a text."""
+    source = value.dictionary
+    assert source
+    texts = Derived(_list_prefixes, source.texts, length)
+    dictionary = Dictionary.create(texts, source.max_size, source.nominal_size)
+    code = look_up(
+        value, Derived(_number_prefixes, source.texts, length), 0, dictionary.max_size - 1
+    )
+    return replace(code, valid=value.valid, dictionary=dictionary, is_uniform=False)
 
 
 def unify_texts(values: Sequence[Value]) -> list[Value]:
