@@ -87,6 +87,8 @@ class ComputeDriver:
         self._plans = collections.OrderedDict[StatisticKey, _Plan]()
         # By CacheId, the array groups of the plans that _place_segments has seen.
         self._placed_groups: dict[str, set[int]] = {}
+        # The statistics whose compiled code has been missing on a majority of the replicas.
+        self._interpreted_keys: set[StatisticKey] = set()
         self._planning_locks: dict[StatisticKey, asyncio.Lock] = {}
         self._working_set = WorkingSet(workers.arrays.get_selected_groups)
         self._published_ids: set[str] = set()
@@ -222,7 +224,27 @@ class ComputeDriver:
         arrival_time = self._last_run_time = self._loop.time()
         digest = self._code.get_request(run.request_id, task.dataset).code_digest
         key = self._build_key(task.dataset, digest, task.snapshot_id)
-        limits, statistic = self._find_plan(key) or await self._load_plan(key, run)
+        plan = self._find_plan(key) or await self._load_plan(key, run)
+        try:
+            return await self._compute_planned(task, run, key, plan, arrival_time, deadline)
+        except tasks.NotCompiledError:
+            # Some replica has compiled the plan, but those that could scan have not.
+            if self._plans.get(key) is plan:
+                del self._plans[key]
+                self._interpreted_keys.add(key)
+        plan = self._find_plan(key) or await self._load_plan(key, run)
+        return await self._compute_planned(task, run, key, plan, arrival_time, deadline)
+
+    async def _compute_planned(
+        self,
+        task: tasks.ComputePartials,
+        run: RunDocument,
+        key: StatisticKey,
+        plan: _Plan,
+        arrival_time: float,
+        deadline: float,
+    ) -> Candidate:
+        limits, statistic = plan
         array_groups = tuple(limits.array_groups)
         task = replace(task, array_groups=array_groups, publication_id=key.publication_id)
         fields = run.researcher, arrival_time, deadline, key.snapshot_id
@@ -354,7 +376,7 @@ class ComputeDriver:
 
     async def _load_plan(self, key: StatisticKey, run: RunDocument) -> _Plan:
         async with self._planning_locks.setdefault(key, asyncio.Lock()):
-            if key not in self._plans:
+            while key not in self._plans:
                 await self._plan_statistic(key, run.request_id, run.researcher, None)
                 self._planning_locks.pop(key, None)
             return self._plans[key]
@@ -364,7 +386,11 @@ class ComputeDriver:
     ) -> None:
         """Have a worker plan a statistic, and read its padding from the log."""
         task = tasks.PlanStatistic(
-            request_id, key.dataset, key.snapshot_id, publication_id=key.publication_id
+            request_id,
+            key.dataset,
+            key.snapshot_id,
+            publication_id=key.publication_id,
+            is_interpreted=key in self._interpreted_keys,
         )
         work = Work(task, researcher, self._loop.time(), math.inf, key.snapshot_id)
         work.required_worker = worker
@@ -376,7 +402,7 @@ class ComputeDriver:
             raise NeedsImportError(
                 f"{key.dataset} may order text identifiers by length; import or confirm it"
             )
-        if key not in self._plans:
+        if key not in self._plans and task.is_interpreted == (key in self._interpreted_keys):
             self._add_plan(key, _Plan(limits, self._dispatcher.create_statistic(key, limits)))
 
     def _add_plan(self, key: StatisticKey, plan: _Plan) -> None:

@@ -26,7 +26,7 @@ from riverbend.storage.snapshot import Snapshot
 from riverbend.system.caches import LruCache
 from riverbend.system.errors import InvalidRequestError, NeedsImportError, NeedsRevisionError
 
-_MAX_PLAN_COUNT = 512
+MAX_PLAN_COUNT = 512
 # Bounds the size of a batch's reply, and the time that its noise takes.
 _MAX_BATCH_VALUE_COUNT = 100_000
 # Planning has no memory share, so a plan that may need more than this is first bound by a run.
@@ -43,7 +43,7 @@ class PlannedStatistic(NamedTuple):
     generation: int
 
 
-@functools.lru_cache(_MAX_PLAN_COUNT)
+@functools.lru_cache(MAX_PLAN_COUNT)
 def compile_code(encoded_code: bytes, schema: Schema, directory: Path) -> tuple[tasks.Code, Plan]:
     """Check the SQL here, and require the release that the data owners were shown."""
     code = decode(encoded_code, tasks.Code)
@@ -65,7 +65,7 @@ class PlanCache:
     def __init__(self, snapshot: Snapshot, plan_directory: Path) -> None:
         self._plan_directory = plan_directory
         self.snapshot = snapshot
-        self._statistics = LruCache[bytes, PlannedStatistic](_MAX_PLAN_COUNT)
+        self._statistics = LruCache[bytes, PlannedStatistic](MAX_PLAN_COUNT)
 
     def get_statistic(self, encoded_code: bytes, generation: int | None = None) -> PlannedStatistic:
         """Return a statistic, after planning it if it is missing or of another generation."""

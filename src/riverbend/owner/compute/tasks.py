@@ -47,6 +47,10 @@ class SlowCompilationError(RiverbendError):
     """A task's plan was not compiled within its max_compilation_seconds."""
 
 
+class NotCompiledError(RiverbendError):
+    """A task has the limits of a compiled plan, which this worker could not compile."""
+
+
 class Code(msgspec.Struct, frozen=True, array_like=True):
     """The part of a request that determines its plan."""
 
@@ -93,6 +97,8 @@ class PlanStatistic(Call[PlanLimits], frozen=True):
     snapshot_id: SnapshotId
     max_compilation_seconds: _Seconds = 0.0
     publication_id: str = ""
+    # Whether the reply has the interpreter's limits, even if the worker could compile the plan.
+    is_interpreted: bool = False
 
 
 class Computed(msgspec.Struct, frozen=True, array_like=True):

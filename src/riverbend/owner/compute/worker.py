@@ -25,6 +25,7 @@ from riverbend.node.memory import postpone_memory_release
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.arrays.worker_chunks import WorkerChunks
 from riverbend.owner.compute.compilations import limit_compilation
+from riverbend.owner.compute.compiled_plans import CompiledPlan, CompiledPlans, reads_tiles
 from riverbend.owner.compute.memory_shares import ProcessMemory, describe_shortage
 from riverbend.owner.compute.plan_cache import PlanCache, PlannedStatistic, compile_code
 from riverbend.owner.state.commands import Candidate
@@ -97,14 +98,20 @@ class _ScanTimers:
 
 
 def _scan_rows(
-    statistic: PlannedStatistic, task: tasks.ComputePartials, batch: list[Parameters]
+    statistic: PlannedStatistic | CompiledPlan, task: tasks.ComputePartials, batch: list[Parameters]
 ) -> _ExactValues:
     """Return each run's exact values over the task's part, or nothing if a limit interrupts it."""
-    reserve_memory(statistic.plan)
+    if isinstance(statistic, PlannedStatistic):
+        reserve_memory(statistic.plan)
     timers = _ScanTimers()
     try:
         try:
             timers.start_timers(task)
+            if isinstance(statistic, CompiledPlan):
+                part = task.part_index, task.part_count
+                values = statistic.statistic.execute_batch(batch, *part, pads_heavy_tiles=True)
+                timers.check_interrupt()
+                return [np.append(item, 0) for item in values]
             return execute_with_recovery(
                 statistic.prepared, batch, task.part_index, task.part_count, timers.check_interrupt
             )
@@ -140,6 +147,7 @@ class _Worker:
         self._plan_directory = config.verification_directory
         # By dataset, for the import that was used last.
         self._plans: dict[str, PlanCache] = {}
+        self._compiled_plans: dict[str, CompiledPlans] = {}
         self._chunks = WorkerChunks(config, sockets[0])
         self._core_wait_seconds = 0.0
         self._memory = ProcessMemory()
@@ -186,21 +194,38 @@ class _Worker:
         snapshot = self._chunks.open_snapshot(tasks.get_cache_id(task))
         if plans is None or plans.snapshot is not snapshot:
             plans = self._plans[task.dataset] = PlanCache(snapshot, plan_directory)
+            self._compiled_plans[task.dataset] = CompiledPlans(snapshot, plan_directory)
         if isinstance(task, tasks.PlanStatistic):
             with limit_compilation(task.max_compilation_seconds):
-                return plans.get_statistic(code).limits
+                statistic = plans.get_statistic(code)
+            compiled = None if task.is_interpreted else self._find_compiled(task, code, statistic)
+            return (compiled or statistic).limits
         memory_bytes = self._memory.limit_share(assignment.memory_bytes, self._chunks.mapped_bytes)
         return self._compute_partials(task, code, plans, memory_bytes)
+
+    def _find_compiled(
+        self,
+        task: tasks.PlanStatistic | tasks.ComputePartials,
+        code: bytes,
+        statistic: PlannedStatistic,
+    ) -> CompiledPlan | None:
+        plans = self._compiled_plans[task.dataset]
+        return plans.find_plan(code, statistic) if self._config.compiled_scans else None
 
     def _compute_partials(
         self, task: tasks.ComputePartials, code: bytes, plans: PlanCache, memory_bytes: int
     ) -> tasks.Computed:
         with limit_compilation(task.max_compilation_seconds):
             statistic = plans.get_statistic(code, task.plan_generation)
+        scanner: PlannedStatistic | CompiledPlan | None = statistic
+        if not task.exact_parts and reads_tiles(task, plans.snapshot):
+            scanner = self._find_compiled(task, code, statistic)
+        if not scanner:
+            raise tasks.NotCompiledError("this replica has not compiled the plan")
         # Adding the parts reads no rows.
-        if (min_bytes := statistic.limits.min_memory_bytes) > memory_bytes and not task.exact_parts:
+        if (min_bytes := scanner.limits.min_memory_bytes) > memory_bytes and not task.exact_parts:
             raise tasks.ExecutionError(describe_shortage(min_bytes, memory_bytes))
-        if not task.exact_parts and statistic.limits.array_groups.keys() - task.array_groups:
+        if not task.exact_parts and scanner.limits.array_groups.keys() - task.array_groups:
             raise tasks.ExecutionError("the task's array_groups lack a group that its plan reads")
         statistic.prepared.limit_memory(memory_bytes)
         release = statistic.code.release
@@ -212,7 +237,7 @@ class _Worker:
             earlier_wait_seconds = read_core_wait_seconds()
             wall_time, cpu_time = time.monotonic(), time.thread_time()
             batch = [run.parameters for run in runs]
-            exact_values = _scan_rows(statistic, task, batch)
+            exact_values = _scan_rows(scanner, task, batch)
             cpu_seconds, wall_seconds = time.thread_time() - cpu_time, time.monotonic() - wall_time
             scan_wait_seconds = read_core_wait_seconds() - earlier_wait_seconds
         wait_seconds = max(read_core_wait_seconds() - self._core_wait_seconds, 0)

@@ -63,7 +63,7 @@ def _order_numbers(numbers: Sequence[int]) -> list[int]:
 def find_value(
     value: Value, items: Derived[Sequence[Any]], max_count: int, prefix_length: int | None = None
 ) -> Value:
-    """Return the index of value, or of its prefix, among up to max_count distinct items, or NULL."""
+    """Return the index of value or its prefix among up to max_count distinct items, or NULL."""
     last_index = max(max_count - 1, 0)
     if value.dictionary:
         index = _find_text(value, items, max_count, prefix_length).with_validity(value.valid)

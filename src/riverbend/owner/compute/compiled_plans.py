@@ -1,0 +1,79 @@
+"""The statistics that a worker has compiled, by code and snapshot. See docs/engine.md."""
+
+import logging
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from riverbend.engine.compiled.executor import CompiledStatistic, compile_plan
+from riverbend.engine.compiled.ir.function import UnsupportedPlanError
+from riverbend.engine.compiled.program import MAX_VECTOR_SCRATCH_BYTES
+from riverbend.engine.memory import compute_min_memory_bytes
+from riverbend.owner.compute import tasks
+from riverbend.owner.compute.plan_cache import MAX_PLAN_COUNT, PlannedStatistic
+from riverbend.storage.snapshot import Snapshot
+from riverbend.storage.tiles.groups import list_chunk_groups, select_tile_groups
+from riverbend.storage.tiles.heavy_region import compute_heavy_capacity
+from riverbend.system.caches import LruCache
+
+_logger = logging.getLogger(__name__)
+# A node kills a worker that is silent for 10 s or more.
+COMPILER_TIMEOUT_SECONDS = 6.0
+# A plan is interpreted if a segment's heavy tiles take longer than this at their least capacity.
+_MAX_HEAVY_SECONDS = 0.025
+
+
+class CompiledPlan(NamedTuple):
+    """limits replace those of the interpreter."""
+
+    statistic: CompiledStatistic
+    limits: tasks.PlanLimits
+
+
+def reads_tiles(task: tasks.ComputePartials, snapshot: Snapshot) -> bool:
+    """Tell whether task has the array groups of a CompiledPlan.
+
+    The leader thus chooses one executor for all parts of a batch, and pads for that executor.
+    """
+    groups = list_chunk_groups(snapshot.schema)[: max(task.array_groups, default=-1) + 1]
+    return bool(groups) and groups[-1].layout_number is not None
+
+
+class CompiledPlans:
+    """The most recently used statistics of one snapshot. directory has the node's object files."""
+
+    def __init__(self, snapshot: Snapshot, directory: Path) -> None:
+        self._snapshot, self._directory = snapshot, directory
+        self._plans = LruCache[bytes, tuple[CompiledPlan | None]](MAX_PLAN_COUNT)
+
+    def find_plan(self, encoded_code: bytes, statistic: PlannedStatistic) -> CompiledPlan | None:
+        """Return the compiled form of a statistic, or None if the interpreter has to execute it."""
+        entry = self._plans.find_value(encoded_code)
+        return (entry or self._plans.store_value(encoded_code, (self._compile(statistic),)))[0]
+
+    def _compile(self, statistic: PlannedStatistic) -> CompiledPlan | None:
+        snapshot, domains = self._snapshot, statistic.code.statistic.parameters
+        try:
+            compiled = compile_plan(
+                statistic.plan, domains, snapshot, self._directory, None, COMPILER_TIMEOUT_SECONDS
+            )
+        except UnsupportedPlanError:
+            return None
+        except Exception as error:
+            # The compiler reads no row and no text, so its messages depend on no patient.
+            _logger.error("a plan could not be compiled", extra={"error": repr(error)[:500]})
+            return None
+        row_limit = max(table.get_patient_row_limit() for table in snapshot.schema.list_tables())
+        heavy_seconds = compute_heavy_capacity(0, row_limit, b"") * compiled.heavy_step_seconds
+        if heavy_seconds > _MAX_HEAVY_SECONDS or compiled.scratch_bytes > MAX_VECTOR_SCRATCH_BYTES:
+            return None
+        groups = select_tile_groups(snapshot.schema, compiled.columns, compiled.layouts)
+        min_bytes = compute_min_memory_bytes(compiled.scratch_bytes)
+        limits = replace(
+            statistic.limits,
+            patient_seconds=compiled.count_scan_seconds() + compiled.count_binding_seconds(),
+            min_memory_bytes=max(statistic.limits.min_memory_bytes, min_bytes),
+            numbered_groups=tuple(groups.items()),
+        )
+        return CompiledPlan(compiled, limits)
