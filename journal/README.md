@@ -133,6 +133,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [An import on every core](import-speed.md)
 - [Import and the snapshot writer](import.md)
 - [Code lists and cohorts](cohorts.md)
+- [Patients who opt out](opt-outs.md)
 - [Storing a dataset of several tables](several-tables-storage.md)
 - [Synthetic data](synthetic-data.md)
 

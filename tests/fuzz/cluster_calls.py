@@ -10,7 +10,14 @@ from riverbend.hub.blobs.files import BlobFiles
 from riverbend.hub.blobs.format import HEADER, Extent
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.rounds.calls import ExecuteRound, Scan
-from riverbend.protocol import calls, catalogs, hub_calls, owner_calls, snapshot_calls
+from riverbend.protocol import (
+    calls,
+    catalogs,
+    exclusion_calls,
+    hub_calls,
+    owner_calls,
+    snapshot_calls,
+)
 from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.documents import compute_request_id
 from riverbend.protocol.encoding import encode
@@ -188,6 +195,10 @@ class CallGenerator:
             owner_calls.RemoveDataOwner(nonce, "hospital-02-owner-2"),
             owner_calls.WriteSnapshotChunk(snapshot_id, "manifest.json", 0, b"{}"),
             owner_calls.GetThresholdSecret(DATASET),
+            exclusion_calls.GetExclusionIndex(DATASET),
+            exclusion_calls.ReadExclusionPart(DATASET, exclusion_calls.compute_part_id(bytes(8))),
+            exclusion_calls.AddExclusionPart(DATASET, bytes(32), bytes(8)),
+            exclusion_calls.ConfirmExclusions(DATASET, []),
             owner_calls.InstallSnapshot(snapshot_id),
             owner_calls.PublishDataset(nonce, DATASET, snapshot_id, 10**9),
         ]

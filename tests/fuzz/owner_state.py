@@ -18,6 +18,7 @@ from riverbend.protocol.budgets import Policy
 from riverbend.protocol.closures import ClosureDocument, RunRecord
 from riverbend.protocol.documents import RequestDocument, compute_request_id
 from riverbend.protocol.encoding import decode, decode_union, encode
+from riverbend.protocol.exclusion_calls import AddExclusionPart, ConfirmExclusions
 from riverbend.protocol.hub_calls import ReturnedRequest
 from riverbend.protocol.network_records import NetworkRecords
 from riverbend.protocol.owner_calls import build_nonce
@@ -130,6 +131,8 @@ def generate_command(rng, state):
         (commands.DebitBatch(settle, [hold, hold, resume]), 3),
         (commands.RaiseSlot(NOW, DATASET, b"digest", rng.randrange(10**6)), 1),
         (commands.KeepRequest(ReturnedRequest(Unsigned("request", request), NOW)), 1),
+        (commands.ChangeExclusions(AddExclusionPart(DATASET, bytes(32), bytes(8))), 1),
+        (commands.ChangeExclusions(ConfirmExclusions(DATASET, [])), 1),
         (commands.DiscardRecords(chain), 1),
         (commands.FinishFetch(session_id), 1),
         (commands.RepeatRecords(session_id), 1),

@@ -9,6 +9,7 @@ import msgspec
 
 from riverbend import connect
 from riverbend.cli.command_group import CommandGroup
+from riverbend.cli.dataset_exclusions import exclude_patients
 from riverbend.cli.dataset_import import import_dataset
 from riverbend.cli.options import (
     format_option,
@@ -71,6 +72,7 @@ def show_schema(profile: Path, name: str | None, output_format: OutputFormat) ->
 
 
 command.add_command(import_dataset)
+command.add_command(exclude_patients)
 
 
 @command.command("confirm")

@@ -29,6 +29,7 @@ from riverbend.protocol.schema import load_default_schema
 from riverbend.protocol.snapshot_calls import GetPublication
 from riverbend.system.configuration import HUB_GROUP
 from riverbend.system.errors import (
+    ConflictError,
     InvalidRequestError,
     PermissionDeniedError,
     RiverbendError,
@@ -166,6 +167,9 @@ def import_dataset(
         if client and not dry_run:
             dataset = _check_target(client, dataset or f"{client.group}/{schema.table}")
             threshold_secret = client.get_threshold_secret(dataset)
+        exclusion_list = None
+        if client and _is_hospital_operator(client):
+            exclusion_list = client.get_exclusion_list(dataset or f"{client.group}/{schema.table}")
         if client and schema_name:
             name = dataset or f"{client.group}/{schema.table}"
             schema = _keep_settings(client, name, schema, _is_shipped_schema(schema_name))
@@ -178,6 +182,7 @@ def import_dataset(
             on_invalid=on_invalid,
             expected_rows=expected_rows,
             threshold_secret=threshold_secret,
+            exclusion_list=exclusion_list,
             on_progress=lambda phase, *counts: on_progress(_PHASES[phase], *counts),
         )
         report.notes.extend(schema_notes)
@@ -196,6 +201,8 @@ def import_dataset(
             try:
                 client.upload_snapshot(Path(directory, report.snapshot_id), on_upload)
                 previous = _get_schema(client, dataset)
+                if client.get_exclusion_list(dataset) != exclusion_list:
+                    raise ConflictError("patients were excluded during this import; repeat it")
             except BaseException:
                 # Only this process knows the new id, so no publication of it can be pending.
                 with contextlib.suppress(RiverbendError):

@@ -11,8 +11,8 @@ from pathlib import Path
 import msgspec
 from cryptography.hazmat.primitives.serialization import Encoding
 
-from riverbend.client.base import BaseClient
 from riverbend.client.changes import CONCURRENT_CHANGES_MESSAGE, MAX_ATTEMPT_COUNT, make_change
+from riverbend.client.exclusions import ExclusionClient
 from riverbend.client.group_status import describe_group
 from riverbend.client.membership import change_membership
 from riverbend.client.researcher import Epsilon
@@ -71,7 +71,7 @@ async def _wait_for_majority(uploads: list["asyncio.Task[bool]"], member_count: 
     return success_count > member_count // 2
 
 
-class OperatorClient(BaseClient):
+class OperatorClient(ExclusionClient):
     """Group calls go to the profile's hospital, or to the hub for its operators and the admin."""
 
     def _get_operated_group(self) -> str:

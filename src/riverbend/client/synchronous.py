@@ -147,6 +147,8 @@ class Client:
     remove_data_owner = _wrap_method(AsyncClient.remove_data_owner)
     upload_snapshot = _wrap_method(AsyncClient.upload_snapshot)
     get_threshold_secret = _wrap_method(AsyncClient.get_threshold_secret)
+    exclude_patients = _wrap_method(AsyncClient.exclude_patients)
+    get_exclusion_list = _wrap_method(AsyncClient.get_exclusion_list)
     discard_snapshot = _wrap_method(AsyncClient.discard_snapshot)
     check_row_counts = _wrap_method(AsyncClient.check_row_counts)
     publish_dataset = _wrap_method(AsyncClient.publish_dataset)

@@ -12,6 +12,7 @@ from typing import Literal
 import msgspec
 import pyarrow as pa
 
+from riverbend.importing.exclusions import ExclusionFilter
 from riverbend.importing.files import list_table_files
 from riverbend.importing.mapping import (
     Mapping,
@@ -22,6 +23,8 @@ from riverbend.importing.mapping import (
 from riverbend.importing.rows import TableReader, has_table_columns
 from riverbend.importing.sources import MAX_PROBLEM_COUNT
 from riverbend.model.schema import Schema
+from riverbend.protocol.exclusion_calls import ExclusionList
+from riverbend.storage.format import count_table_rows
 from riverbend.storage.shared_identifiers import describe_shared_identifiers
 from riverbend.storage.snapshot import read_manifest
 from riverbend.storage.writer import (
@@ -62,6 +65,7 @@ def import_files(
     expected_rows: int | None = None,
     on_progress: ProgressCallback | None = None,
     threshold_secret: bytes = b"",
+    exclusion_list: ExclusionList | None = None,
     pools: WriterPools | None = None,
 ) -> ImportReport:
     """Write the rows of all paths to output_directory/<snapshot_id>.
@@ -74,6 +78,7 @@ def import_files(
     threshold_secret is the hospital's reply to GetThresholdSecret. With it, each call gives a new
     snapshot_id, so that no replica already has the snapshot if the rows are unchanged. Without it,
     equal rows give equal ids, and the thresholds that decide the segment count are public.
+    exclusion_list is the hospital's, whose patients are left out. expected_rows includes them.
     """
     mapping = mapping or Mapping()
     validate_mapping(mapping, schema)
@@ -91,6 +96,10 @@ def import_files(
     }
     total_byte_count = sum(reader.byte_count for reader in readers.values())
     directory, read_byte_count, unread_names = Path(output_directory), 0, set(readers)
+
+    exclusions = None
+    if exclusion_list and exclusion_list.tokens:
+        exclusions = ExclusionFilter(exclusion_list, schema.privacy_unit)
 
     def add_read_bytes(byte_count: int) -> None:
         nonlocal read_byte_count
@@ -112,6 +121,9 @@ def import_files(
             for name in readers:
                 batches[name] = read_rows(name, pools.compute)
                 stack.callback(batches[name].close)
+                if exclusions:
+                    batches[name] = exclusions.filter_batches(batches[name], pools.compute)
+                    stack.callback(batches[name].close)
             snapshot_id = write_snapshot(
                 batches,
                 mark_verbatim_columns(schema, mapping),
@@ -121,6 +133,7 @@ def import_files(
                 limits_own_texts=True,
                 threshold_secret=threshold_secret,
                 salt=token_hex(16) if threshold_secret else "",
+                exclusion_version=exclusion_list.version if exclusion_list else "",
                 pools=pools,
             )
             _, manifest = read_manifest(directory / snapshot_id)
@@ -133,7 +146,10 @@ def import_files(
         notes += reader.notes
         if not reader.row_count:
             notes.append(f"the input has no rows for {name}, so that table is empty")
-    row_counts = {name: reader.row_count for name, reader in readers.items()}
+    row_counts = count_table_rows(manifest)
+    if exclusions:
+        read_row_count = sum(reader.row_count for reader in readers.values())
+        notes.append(exclusions.describe_matches(read_row_count - sum(row_counts.values())))
     return ImportReport(
         None if dry_run else snapshot_id,
         sum(row_counts.values()),

@@ -54,8 +54,15 @@ CREATE TABLE slots (
     PRIMARY KEY (year, dataset, code_digest)
 ) WITHOUT ROWID;
 """
+EXCLUSION_TABLES = """
+CREATE TABLE exclusion_lists (
+    dataset TEXT PRIMARY KEY, key BLOB, may_be_incomplete INTEGER
+) WITHOUT ROWID;
+CREATE TABLE exclusion_parts (dataset TEXT, id TEXT, tokens BLOB, PRIMARY KEY (dataset, id));
+"""
 TABLES = (
     "CREATE TABLE ledger (position INTEGER PRIMARY KEY, record BLOB);"
     + _DERIVED_TABLES
     + _SIDE_TABLES
+    + EXCLUSION_TABLES
 )

@@ -20,6 +20,7 @@ from riverbend.node.service import Service
 from riverbend.owner.api import OwnerApi, check_own_dataset
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.supervisor import WorkerSupervisor
+from riverbend.owner.exclusion_api import check_exclusions
 from riverbend.owner.peers import Peers
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.owner.state import commands
@@ -246,6 +247,7 @@ class DatasetApi:
         quorum = await self._check_import_copies(call.snapshot_id)
         manifest = self._snapshots.get_manifest(call.snapshot_id)
         validate_schema(manifest.schema)
+        check_exclusions(self._state, call.dataset, call.snapshot_id, manifest)
         publication = Publication(
             caller.name,
             call.dataset,

@@ -27,6 +27,7 @@ from riverbend.owner.compute.rounds.gate import RoundGate
 from riverbend.owner.compute.supervisor import WorkerSupervisor
 from riverbend.owner.compute.tasks import FetchSnapshots, ProbeHub
 from riverbend.owner.dataset_api import DatasetApi
+from riverbend.owner.exclusion_api import ExclusionApi
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.envelopes import Sender
 from riverbend.owner.leader.hub_failover import HubFailover
@@ -114,6 +115,8 @@ class OwnerNode(Node):
             config.name, self.state, self.replica, self.snapshots, self.peers
         )
         self._snapshot_api.register_calls(self.service)
+        self._exclusion_api = ExclusionApi(self.state, self.replica, self.snapshots)
+        self._exclusion_api.register_calls(self.service)
         self._run_results = dict.fromkeys(RUN_RESULTS, 0)
         self._leader_tasks: list[asyncio.Task[None]] = []
         self._lacks_snapshot = asyncio.Event()
@@ -241,12 +244,15 @@ class OwnerNode(Node):
         # A replica that has missed an import fetches, and later prepares, only if a row changed.
         fetch_problems = self._list_fetch_problems()
         problems = [problem for problem in status.problems if problem not in fetch_problems]
-        return replace(status, problems=problems, is_preparing=False)
+        exclusion_warnings = self._exclusion_api.list_warnings()
+        warnings = [warning for warning in status.warnings if warning not in exclusion_warnings]
+        return replace(status, problems=problems, warnings=warnings, is_preparing=False)
 
     def get_warnings(self) -> list[str]:
         """Add what a data owner or an operator should do about each dataset."""
         warnings = super().get_warnings() + list_escrow_warnings(self._list_current_budgets())
         warnings += list_upgrade_warnings(self.state) + self._arrays.list_warnings()
+        warnings += self._exclusion_api.list_warnings()
         warnings += self._link.list_warnings() if self._leader_tasks else []
         budgets, names = self.state.budgets, self.state.governance.list_dataset_names()
         warnings += [

@@ -154,6 +154,8 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     importer_version: int = 0
     # Random, so that the id does not show whether two imports have equal rows.
     salt: str = ""
+    # That of the list of excluded patients which the import applied.
+    exclusion_version: str = ""
     # From the hospital's secret, so that every import has the same thresholds for heavy tiles.
     threshold_seed: str = ""
 

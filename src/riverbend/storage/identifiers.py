@@ -51,7 +51,7 @@ def hash_identifiers(identifiers: pa.Array) -> Array:
     if pa.types.is_integer(identifiers.type):
         return mix_bits(np.abs(identifiers.to_numpy()).astype(np.uint64) + np.uint64(1))
     encoded = identifiers.dictionary_encode()
-    texts = _fold_identifiers(encoded.dictionary)
+    texts = fold_identifiers(encoded.dictionary)
     numbers = pc.struct_field(pc.extract_regex(texts, _SERIAL_NUMBER_PATTERN), 0)
     keys = pc.coalesce(numbers.cast(pa.uint64()), hash_texts(texts))
     return mix_bits(keys.to_numpy() + np.uint64(1)).take(np.asarray(encoded.indices))
@@ -74,13 +74,13 @@ def _mark_integers(texts: pa.Array) -> Array:
 
 
 def find_similar_identifiers(identifiers: pa.Array) -> list[str]:
-    """Return two of the distinct identifiers that _fold_identifiers makes equal, if any exist.
+    """Return two of the distinct identifiers that fold_identifiers makes equal, if any exist.
 
     Such identifiers have equal hashes.
     """
     if pa.types.is_integer(identifiers.type):
         return []
-    indexes = _fold_identifiers(identifiers).dictionary_encode().indices.to_numpy()
+    indexes = fold_identifiers(identifiers).dictionary_encode().indices.to_numpy()
     similar = identifiers.filter(indexes == np.bincount(indexes).argmax()).to_pylist()
     return sorted(similar)[:2] if len(similar) > 1 else []
 
@@ -99,7 +99,7 @@ def find_spelling_conflict(identifiers: pa.Array, patients: Array, is_checked: A
         is_uuid = pc.match_substring_regex(texts, r"^\{?(-?[[:xdigit:]]{4}){8}\}?$")
         digits = pc.replace_substring(pc.ascii_trim(texts, "{}"), "-", "")
         texts = pc.if_else(is_uuid, digits, texts)
-    folded = _fold_identifiers(texts).dictionary_encode()
+    folded = fold_identifiers(texts).dictionary_encode()
     if len(folded.dictionary) == len(texts):
         return []
     spellings = encoded.indices.to_numpy()
@@ -112,7 +112,7 @@ def find_spelling_conflict(identifiers: pa.Array, patients: Array, is_checked: A
     return [int(first_rows[conflicts[0]]), int(rows[conflicts[0]])] if len(conflicts) else []
 
 
-def _fold_identifiers(texts: pa.Array) -> pa.Array:
+def fold_identifiers(texts: pa.Array) -> pa.Array:
     """Return texts without differences of case, number format and Unicode variants."""
     # A spreadsheet marks a number as text with an apostrophe, and Python writes bytes as b'1'.
     texts = pc.replace_substring_regex(pc.ascii_lower(_fold_unicode(texts)), "^b'", "'")

@@ -84,6 +84,7 @@ def write_snapshot(
     limits_own_texts: bool = False,
     threshold_secret: bytes = b"",
     salt: str = "",
+    exclusion_version: str = "",
     pools: WriterPools | None = None,
 ) -> str:
     """Write the rows of batches to output_directory/<snapshot_id>, and return snapshot_id.
@@ -93,7 +94,7 @@ def write_snapshot(
     In the columns checked_identifiers, spellings such as 7 and 007 are refused, since they may be
     one identifier. limits_own_texts applies check_own_texts. Without pools, the calling thread does
     all the work. threshold_secret keys the thresholds of thresholds.py, and so can change the id.
-    salt changes only the id.
+    salt and exclusion_version are only stored in the manifest.
 
     The snapshot's schema lacks belongs_to_patient where patients share an identifier's values.
     """
@@ -158,7 +159,9 @@ def write_snapshot(
             declared = schema.declared_schema or schema
             verified_schema = msgspec.structs.replace(verified_schema, declared_schema=declared)
         layout = dataclasses.replace(layout, schema=verified_schema)
-        return publish_snapshot(staging_directory, layout, segments, salt, key.derive_seed())
+        return publish_snapshot(
+            staging_directory, layout, segments, salt, key.derive_seed(), exclusion_version
+        )
 
 
 def get_segment_path(staging_directory: Path, segment_index: int) -> Path:
@@ -193,10 +196,13 @@ def publish_snapshot(
     segments: list[WrittenSegment],
     salt: str = "",
     threshold_seed: str = "",
+    exclusion_version: str = "",
 ) -> str:
     """Add the manifest, rename staging_directory to the snapshot's id, and return that id."""
     manifest = _build_manifest(layout, segments)
-    manifest = msgspec.structs.replace(manifest, salt=salt, threshold_seed=threshold_seed)
+    manifest = msgspec.structs.replace(
+        manifest, salt=salt, threshold_seed=threshold_seed, exclusion_version=exclusion_version
+    )
     content = msgspec.json.encode(manifest, order="deterministic")
     replace_file(staging_directory / MANIFEST_NAME, content)
     directory = staging_directory.with_name(hashlib.sha256(content).hexdigest())

@@ -13,6 +13,7 @@ from riverbend.owner.state.publications import Publication
 from riverbend.protocol import ledger
 from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.encoding import Count, Name, Signed
+from riverbend.protocol.exclusion_calls import AddExclusionPart, ConfirmExclusions
 from riverbend.protocol.hub_calls import ReturnedRequest
 from riverbend.protocol.network_records import NetworkRecords
 from riverbend.protocol.owner_calls import Nonce, PolicyChanges
@@ -263,6 +264,12 @@ class KeepRequest(Command, frozen=True):
     request: ReturnedRequest
 
 
+class ChangeExclusions(Command, frozen=True):
+    """An operator's call; see exclusions.py."""
+
+    call: AddExclusionPart | ConfirmExclusions
+
+
 class AdoptRecords(Command, frozen=True):
     """Replace the ledger from the first of records on, if head_hash is that of its last record.
 
@@ -313,4 +320,6 @@ _TimeCommand = OpenYear | AdvanceClock | RewindClock | SetDay
 _GovernanceCommand = Change | Decide | Veto | Integrate | AbandonPublication | _TimeCommand
 _RunCommand = Hold | Resume | Settle | RecordLostVerdicts | DebitBatch | RaiseSlot
 _SessionCommand = StartSession | StoreRevocations | StoreNetworkRecords | KeepRequest
-OwnerCommand = _GovernanceCommand | _RunCommand | _SessionCommand | RecoveryCommand
+OwnerCommand = (
+    _GovernanceCommand | _RunCommand | _SessionCommand | RecoveryCommand | ChangeExclusions
+)

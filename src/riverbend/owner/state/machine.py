@@ -8,6 +8,7 @@ from riverbend.owner.state import commands
 from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.changes import Changes
 from riverbend.owner.state.debits import Debits
+from riverbend.owner.state.exclusions import Exclusions
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.kept_requests import KeptRequests
 from riverbend.owner.state.ledger import Ledger
@@ -58,6 +59,7 @@ class OwnerState:
         parts = (self.ledger, self.governance, self.budgets)
         self.debits = Debits(store, *parts)
         self.changes = Changes(store, *parts)
+        self.exclusions = Exclusions(store)
         self.kept_requests = KeptRequests(store, self.ledger)
         self.release = ReleaseRule(*parts, self.debits)
         self.recovery = Recovery(store, *parts, self.debits, self.changes, self._load_parts)
@@ -97,6 +99,8 @@ class OwnerState:
     def begin_epoch(self, is_history_lost: bool) -> None:
         """Note that the log may have lost committed entries."""
         self.recovery.begin_epoch(is_history_lost)
+        if is_history_lost:
+            self.exclusions.distrust_lists()
 
     def flush(self) -> None:
         """Write the state that is only in memory."""
@@ -156,6 +160,8 @@ class OwnerState:
                 self.store.store_revocations(command)
             case commands.StoreNetworkRecords():
                 self.store.set_setting("network_records", encode(command.records))
+            case commands.ChangeExclusions():
+                self.exclusions.apply_command(command)
             case commands.KeepRequest():
                 self.kept_requests.add_request(command.request)
             case commands.AdoptRecords() | commands.DiscardRecords():

@@ -1,0 +1,37 @@
+# Patients who opt out
+
+## Problem
+
+An import replaces all rows, so a patient whom the hospital had removed from one export returned with the next.
+
+## Where the list lives
+
+| Option | Outcome |
+|---|---|
+| In the ledger, encrypted and padded, with a rewrite of the published rows (commit 01d45d39) | It survives the restore of an old backup. But the hub stores it and learns when it changes, each addition needs a public capacity, and the rewrite needs every row's identifier on the replicas' disks. |
+| A file beside the operator's profile | A second operator's import would silently miss it. |
+| **A table of the hospital's replicated state, outside the ledger** | Kept. Nothing reaches the hub, and every operator's import gets the same list. |
+
+The price is that a restore can lose additions. An epoch that has lost history therefore blocks imports until an operator states that she has given the whole list again.
+A backup from before the first exclusion cannot know that there was one. One encrypted bit in each publication would tell it, if an import had followed.
+
+The list is stored in parts of up to 1 MiB, named by their hash. A row for each patient would make a million inserts on the event loop.
+The manifest names the list's version, so the hospital refuses rows that a program wrote without it, and the status can tell that the published rows are older.
+
+## Tokens
+
+The existing fingerprint of an integer is a bijection, so it is the identifier in another form. HMAC costs a Python call for each patient.
+A token is half of one AES block over the fingerprint, which one call computes for a whole batch. Identifiers have little entropy, so no token can withstand a guess by someone who has the key.
+With a million tokens of 64 bits and 30 million patients, the chance that an import drops anyone wrongly is about 2 in a million.
+
+## Cost
+
+These are CPU seconds of a dry run over 2 million synthetic rows from CSV, on two cores of a busy machine. Runs without and with a list of a million patients alternated.
+
+| Identifiers | Without | With |
+|---|---|---|
+| Integers, first version | 2.50, 2.05, 2.44 | 3.15, 3.88, 4.08 |
+| Integers | 1.72, 2.18, 1.90 | 1.91, 1.93, 1.77 |
+| Text | 2.84, 2.79, 3.49 | 3.01, 4.01, 2.46 |
+
+The first version prepared the list with `np.unique`, and a plain sort removed nearly all of its cost. The sums differ by -3% and +4%, which is within the noise. Turning a million lines into tokens takes about 2 s.

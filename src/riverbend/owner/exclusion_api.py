@@ -1,0 +1,87 @@
+"""Serves the lists of excluded patients to the hospital's operators, and checks imports by them."""
+
+from dataclasses import dataclass
+
+from riverbend.consensus.replica import Replica
+from riverbend.model.request_file import check_dataset_name
+from riverbend.node.base import commit_command
+from riverbend.node.service import Service
+from riverbend.owner.api import check_own_dataset
+from riverbend.owner.snapshots import SnapshotStore
+from riverbend.owner.state import commands
+from riverbend.owner.state.machine import OwnerState
+from riverbend.protocol import exclusion_calls as calls
+from riverbend.storage.format import Manifest
+from riverbend.system.errors import ConflictError
+from riverbend.transport.identity import Identity
+
+
+def check_exclusions(state: OwnerState, dataset: str, snapshot_id: str, manifest: Manifest) -> None:
+    """Refuse a new snapshot unless it was written with the dataset's current list."""
+    index, current = state.exclusions.find_index(dataset), state.governance.datasets.get(dataset)
+    if not index or (current and current.snapshot_id == snapshot_id):
+        return
+    if index.may_be_incomplete:
+        raise ConflictError(calls.describe_incomplete_list(dataset))
+    if manifest.exclusion_version != calls.compute_list_version(index.part_ids):
+        raise ConflictError(
+            f"this snapshot was not written with the current list of excluded patients of {dataset}"
+            "; import again (in Python, pass get_exclusion_list(dataset) to import_files)"
+        )
+
+
+@dataclass
+class ExclusionApi:
+    """None of this reaches the ledger or the hub."""
+
+    _state: OwnerState
+    _replica: Replica
+    _snapshots: SnapshotStore
+
+    def register_calls(self, service: Service) -> None:
+        """Let service answer the calls."""
+        service.register(calls.GetExclusionIndex, ["operator"], self._get_index)
+        service.register(calls.ReadExclusionPart, ["operator"], self._read_part)
+        service.register(calls.AddExclusionPart, ["operator"], self._change_list)
+        service.register(calls.ConfirmExclusions, ["operator"], self._change_list)
+
+    def list_warnings(self) -> list[str]:
+        """Return what an operator must do about each list. No outsider may see this."""
+        warnings, exclusions = [], self._state.exclusions
+        for dataset in exclusions.list_datasets():
+            index, entry = (
+                exclusions.find_index(dataset),
+                self._state.governance.datasets.get(dataset),
+            )
+            assert index
+            if index.may_be_incomplete:
+                warnings.append(calls.describe_incomplete_list(dataset))
+            elif entry and self._snapshots.has_snapshot(entry.snapshot_id):
+                version = self._snapshots.get_manifest(entry.snapshot_id).exclusion_version
+                if version != calls.compute_list_version(index.part_ids):
+                    warnings.append(
+                        f"the published rows of {dataset} predate its list of excluded patients; "
+                        "import it again to remove them"
+                    )
+        return warnings
+
+    async def _get_index(
+        self, caller: Identity, call: calls.GetExclusionIndex
+    ) -> calls.ExclusionIndex | None:
+        check_own_dataset(caller, call.dataset)
+        await self._replica.read_barrier()
+        return self._state.exclusions.find_index(call.dataset)
+
+    async def _read_part(self, caller: Identity, call: calls.ReadExclusionPart) -> bytes:
+        check_own_dataset(caller, call.dataset)
+        await self._replica.read_barrier()
+        if (tokens := self._state.exclusions.find_part(call.dataset, call.part_id)) is None:
+            raise ConflictError("the hospital was restored during this command; repeat it")
+        return tokens
+
+    async def _change_list(
+        self, caller: Identity, call: calls.AddExclusionPart | calls.ConfirmExclusions
+    ) -> None:
+        check_own_dataset(caller, call.dataset)
+        check_dataset_name(call.dataset)
+        await commit_command(self._replica, commands.ChangeExclusions(call))

@@ -1,0 +1,77 @@
+"""Each dataset's list of excluded patients. It stays out of the ledger, which the hub copies."""
+
+from dataclasses import dataclass
+
+from riverbend.node.store import Store
+from riverbend.owner.state import commands
+from riverbend.protocol.exclusion_calls import (
+    MAX_EXCLUDED_PATIENT_COUNT,
+    TOKEN_BYTES,
+    AddExclusionPart,
+    ConfirmExclusions,
+    ExclusionIndex,
+    compute_part_id,
+)
+from riverbend.system.errors import ConflictError, InvalidRequestError
+
+
+@dataclass
+class Exclusions:
+    """No command removes a patient from a list."""
+
+    _store: Store
+
+    def apply_command(self, command: commands.ChangeExclusions) -> None:
+        """Apply either call. A repetition changes nothing."""
+        if isinstance(command.call, AddExclusionPart):
+            self._add_part(command.call)
+        else:
+            self._confirm_list(command.call)
+
+    def _add_part(self, call: AddExclusionPart) -> None:
+        index, part_id = self.find_index(call.dataset), compute_part_id(call.tokens)
+        if index and index.key != call.key:
+            raise ConflictError("another command has just created the list; repeat this one")
+        if len(call.tokens) % TOKEN_BYTES:
+            raise InvalidRequestError(f"the length of tokens is no multiple of {TOKEN_BYTES}")
+        if index and part_id in index.part_ids:
+            return
+        query = "SELECT sum(length(tokens)) FROM exclusion_parts WHERE dataset = ?"
+        byte_count = (self._store.fetch_value(query, call.dataset) or 0) + len(call.tokens)
+        if byte_count > MAX_EXCLUDED_PATIENT_COUNT * TOKEN_BYTES:
+            raise InvalidRequestError(f"a list has at most {MAX_EXCLUDED_PATIENT_COUNT:,} patients")
+        row = (call.dataset, call.key)
+        self._store.execute("INSERT OR IGNORE INTO exclusion_lists VALUES (?, ?, FALSE)", row)
+        if call.tokens:
+            part = (call.dataset, part_id, call.tokens)
+            self._store.execute("INSERT INTO exclusion_parts VALUES (?, ?, ?)", part)
+
+    def _confirm_list(self, call: ConfirmExclusions) -> None:
+        index = self.find_index(call.dataset)
+        if not index or not set(call.part_ids).issubset(index.part_ids):
+            raise ConflictError("the hospital was restored during this command; repeat it")
+        query = "UPDATE exclusion_lists SET may_be_incomplete = FALSE WHERE dataset = ?"
+        self._store.execute(query, (call.dataset,))
+
+    def distrust_lists(self) -> None:
+        """Note that the log has lost committed entries."""
+        self._store.execute("UPDATE exclusion_lists SET may_be_incomplete = TRUE")
+
+    def list_datasets(self) -> list[str]:
+        """Return the datasets that have a list."""
+        return [name for (name,) in self._store.execute("SELECT dataset FROM exclusion_lists")]
+
+    def find_index(self, dataset: str) -> ExclusionIndex | None:
+        """Return the index of a dataset's list, if it has one."""
+        query = "SELECT key, may_be_incomplete FROM exclusion_lists WHERE dataset = ?"
+        for key, may_be_incomplete in self._store.execute(query, (dataset,)).fetchall():
+            query = "SELECT id FROM exclusion_parts WHERE dataset = ? ORDER BY id"
+            part_ids = [part_id for (part_id,) in self._store.execute(query, (dataset,))]
+            return ExclusionIndex(key, part_ids, bool(may_be_incomplete))
+        return None
+
+    def find_part(self, dataset: str, part_id: str) -> bytes | None:
+        """Return the tokens of a part."""
+        query = "SELECT tokens FROM exclusion_parts WHERE dataset = ? AND id = ?"
+        tokens: bytes | None = self._store.fetch_value(query, dataset, part_id)
+        return tokens
