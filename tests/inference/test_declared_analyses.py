@@ -227,6 +227,7 @@ def test_the_interval_of_a_rate_allows_for_a_detected_cutoff(limited, unlimited)
         ({"survival": {"start": "first_day"}}, "survival lacks event, end"),
         ({"survival": SURVIVAL | {"by": ["period"]}}, "a column of the result"),
         ({"survival": SURVIVAL | {"by": ["years"]}}, r"values under \[keys\]"),
+        ({"rate": RATE | {"by": ["patient_id"]}}, "cannot have the identifier"),
         ({"survival": SURVIVAL, "keys": {"period": [0, 1]}}, "does not use"),
         ({"survival": SURVIVAL, "rate": RATE}, "only one of"),
         ({"survival": SURVIVAL, "catalog": True}, "a catalog cannot"),

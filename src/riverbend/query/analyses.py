@@ -57,7 +57,8 @@ def lower_analysis(statistic: Statistic, rows: PatientRows) -> tuple[Statistic, 
     analysis = statistic.analysis
     assert analysis
     for name in analysis.by:
-        rows.describe_column(name, f"{analysis.section}.by")
+        if rows.describe_column(name, f"{analysis.section}.by").type.kind == "identifier":
+            raise InvalidRequestError(f"{analysis.section}.by cannot have the identifier {name}")
     columns = {
         key: rows.describe_column(name, f"{analysis.section}.{key}")
         for key, name in analysis.get_columns().items()
