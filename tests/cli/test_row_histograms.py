@@ -9,7 +9,7 @@ from benchmarks.cutoffs import write_cohort
 from riverbend.audit.export import format_result
 from riverbend.audit.verify import verify_export
 from riverbend.client import row_limits
-from riverbend.protocol.schema import load_default_schema
+from riverbend.protocol.schema import load_default_schema, load_schema
 from tests.console.studies import approve_study, run_study, submit_study, wait_for_settlement
 
 
@@ -71,3 +71,27 @@ def test_histogram_advises_a_limit_and_narrows_intervals(cli, cluster, tmp_path)
     with cluster.connect("rika") as rika:
         later = rika.execute_run(result.run.request_id, reuse=False)
     assert later.intervals[0]["n"][1] > kept_count + 30 * 8900 + 30 * 900
+
+
+def test_histogram_of_several_tables_with_gaussian_noise(create_cluster):
+    settings = {"hospital_count": 1, "budget": 5000, "row_counts": [20_000]}
+    cluster = create_cluster(schema=load_schema("omop"), policy_preset="consortium", **settings)
+    fields = {"sql": "SELECT count(*) AS n FROM condition_occurrence", "epsilon": 10}
+    source = {"title": "Conditions", "purpose": "Sizing", "datasets": cluster.datasets, **fields}
+    with cluster.connect("rika") as rika:
+        (request,) = rika.submit_row_histogram()
+        assert request.document.release.is_gaussian
+        rika.execute_run(approve_study(cluster, request).id)
+        limit = rika.check_request(
+            source | {"max_runs": 1, "max_rows_per_patient": 1}
+        ).advised_max_rows
+        limited, whole = (
+            rika.execute_run(
+                approve_study(
+                    cluster, submit_study(cluster, max_rows_per_patient=item, **fields)
+                ).id
+            )
+            for item in (1, limit)
+        )
+    assert limit > 1 and limited.load_row_histogram
+    assert limited.noise_intervals[0]["n"][1] < whole.rows[0]["n"] < limited.intervals[0]["n"][1]
