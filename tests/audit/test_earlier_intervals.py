@@ -48,7 +48,8 @@ def test_an_edited_simulated_interval_is_not_reported_as_verified(tmp_path):
 @pytest.mark.parametrize(("field", "value"), [("intervals", [-1.5, 1.5]), ("values", -7)])
 def test_edited_row_of_an_earlier_request_fails_verification(tmp_path, release, field, value):
     with tarfile.open(ARCHIVE_DIRECTORY / f"{release}.tar.xz") as archive:
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)
         for name in ("./result.jsonl", "./authority/ca.pem"):
-            archive.extract(name, tmp_path, filter="data")
+            archive.extract(name, tmp_path)
     with pytest.raises(VerificationError, match="row 3"):
         verify_edited_export(tmp_path, field, "visit_count", value)

@@ -62,6 +62,8 @@ def build_release(directory, commit):
 
 @pytest.mark.parametrize("version", RELEASE_COMMITS)
 def test_a_network_keeps_its_history_and_a_late_hospital_is_not_charged(tmp_path, version):
+    if version in ("0.3.0", "0.4.0") and sys.version_info < (3, 11, 5):
+        pytest.skip("this release imports no CSV file here; .ci/test-default-python runs it")
     network = UpgradingNetwork(tmp_path / "machines")
     network.old_source = build_release(tmp_path / "old", RELEASE_COMMITS[version])
 

@@ -10,6 +10,7 @@ import signal
 import pytest
 
 from riverbend import ConflictError, PermissionDeniedError, UnavailableError, connect, connect_async
+from riverbend.audit.export import export_ledger
 from riverbend.deploy.authority import CertificateAuthority
 from riverbend.deploy.backup import create_backup, restore_backup
 from tests.deploy.waiting import wait_until
@@ -95,6 +96,12 @@ class Network:
         status = asyncio.run(get_status())
         wait_until(lambda: is_closure_stored(self.cluster, status), CLOSURE_TIMEOUT_SECONDS)
 
+    def has_integration(self, hospital, request_id):
+        path = self.cluster.directory / f"ledger-{next(_revisions)}.jsonl"
+        export_ledger(self.owners[hospital], path)
+        lines = path.read_text().splitlines()
+        return any('"integration"' in line and request_id in line for line in lines)
+
     def get_spent(self):
         return [owner.get_budget(f"{name}/visits").spent for name, owner in self.owners.items()]
 
@@ -142,6 +149,9 @@ def test_a_restored_hub_keeps_an_outcome_although_b_reconnects_first(network, st
         with contextlib.suppress(ConflictError):
             getattr(network.owners.get(step[0], rika), f"{step[1]}_request")(request.id)
     assert rika.get_request(request.id).state == outcome
+    if outcome == "integrated":
+        # B fetches it in the background. Until then only A could tell a restored hub the outcome.
+        wait_until(lambda: network.has_integration(B, request.id))
     with network.pause_hospital(A):
         network.restore_hub(backup_paths)
         network.wait_until_synced(B)
