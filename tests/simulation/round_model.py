@@ -36,7 +36,7 @@ class RoundHospital:
         # By account name, each total that has been proposed to the log.
         self.stored_evidence = collections.defaultdict(list)
         self.accounts = {}
-        for name in evidence.YEARLY_EVIDENCE:
+        for name in evidence.ACCOUNT_TERMS:
             self.load_account(name, 0.0)
         self.compute_scan_seconds = compute_scan_seconds
         self.slowdowns = {}
@@ -54,10 +54,13 @@ class RoundHospital:
         self._generator, self._has_patient = random.Random(seed), has_patient
         self._events, self._numbers = [], itertools.count()
 
-    def load_account(self, name, spent_evidence):
+    def load_account(self, name, spent_evidence, **fields):
         store_evidence = self.stored_evidence[name].append
-        self.accounts[name] = evidence.create_account(
-            name, lambda: self.day_count, store_evidence, spent_evidence
+        self.accounts[name] = evidence.EvidenceAccount(
+            evidence.ACCOUNT_TERMS[name]._replace(**fields),
+            lambda: self.day_count,
+            store_evidence,
+            spent_evidence,
         )
 
     def create_statistic(self, patient_seconds, segment_count=1, **fields):

@@ -6,7 +6,7 @@ import statistics
 import pytest
 from msgspec.structs import replace
 
-from riverbend.owner.compute.rounds import evidence, gate, layout
+from riverbend.owner.compute.rounds import gate, layout
 from tests.simulation.injection import Injection, inject_bug
 from tests.simulation.timing_campaign import (
     COVERED_CASES,
@@ -29,11 +29,9 @@ TOLERANCE = 0.04
 def measure_excess_accuracy(case, strategy):
     """Return by how much the best test beats a Gaussian one with the charged evidence."""
     targets = [run_series("rounds", case, strategy, [n], bool(n % 2))[0] for n in range(8)]
-    charged_evidence = statistics.mean(target.charged_evidence for target in targets)
-    for target in targets:
-        accounts = target.hospital.accounts
-        assert target.charged_evidence <= sum(item.spent_evidence for item in accounts.values())
-        assert all(accounts[n].spent_evidence < e for n, e in evidence.YEARLY_EVIDENCE.items())
+    accounts = [account for target in targets for account in target.hospital.accounts.values()]
+    assert all(item.spent_evidence < item.terms.yearly_evidence for item in accounts)
+    charged_evidence = sum(item.spent_evidence for item in accounts) / len(targets)
     accuracy = compute_accuracy([[target.log_ratio] for target in targets])
     return accuracy - statistics.NormalDist().cdf(math.sqrt(charged_evidence) / 2)
 

@@ -186,19 +186,12 @@ class Rounds(Target):
     def __init__(self, case, seed, worker_count, has_patient, spent_evidence, replayed_draws):
         self.hospital = hospital = RoundHospital(seed, worker_count, has_patient)
         hospital.day_count = spent_evidence.get("day_count", 0.0)
-        for name in evidence.YEARLY_EVIDENCE:
-            hospital.load_account(name, spent_evidence.get(name, 0.0))
+        for name in evidence.ACCOUNT_TERMS:
+            hospital.load_account(name, spent_evidence.get(name, 0.0), daily_run_count=1)
         hospital.slowdowns = case.map_slowdowns(hospital.workers)
         hospital.draw_result = self._draw_result
-        hospital.run_for = self._compress_year(hospital.run_for)
-        self.get_thresholds = self._compress_year(self.get_thresholds)
         self.draws, self.log_ratio, self._replayed_draws = {}, 0.0, replayed_draws
-        # The sum of the charges of all overruns, whether an account or its savings paid them.
-        self.charged_evidence = 0.0
-        self._has_patient, self._patient_seconds = has_patient, None
-
-    def _compress_year(self, function):
-        return mock.patch.object(evidence, "_EXPECTED_DAILY_RUN_COUNT", 1)(function)
+        self._patient_seconds = None
 
     def _draw_result(self, started, elapsed_seconds, outcomes):
         call, key, values = started.call, len(self.hospital.rounds), []
@@ -216,8 +209,7 @@ class Rounds(Target):
         ):
             result = RoundHospital.draw_result(self.hospital, started, elapsed_seconds, outcomes)
         self.draws[key] = values
-        if (level := result.overrun_level) is not None:
-            self.charged_evidence += noise.compute_level_evidence(started.stake.evidence, level)
+        level = result.overrun_level
         for has_patient, sign in ((True, 1), (False, -1)):
             seconds, parts = self.hospital.execute_round(started, has_patient)
             levels = range(len(call.thresholds) - 1, (level or 0) - 1, -1)

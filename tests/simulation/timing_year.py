@@ -8,6 +8,7 @@ fitted to benchmarks/evaluation, and halved for compiled scans.
 """
 
 import argparse
+import functools
 import itertools
 import math
 import multiprocessing
@@ -15,7 +16,6 @@ import random
 import statistics
 from typing import NamedTuple
 
-from riverbend.owner.compute.rounds import evidence
 from tests.simulation.hospital_model import HospitalModel, create_unmeasured_statistic
 from tests.simulation.round_model import RoundHospital
 
@@ -33,13 +33,11 @@ SIZES = {
     "medium": Size(55e6, 3, 1500, 150),
     "small": Size(10e6, 1, 1000, 100),
 }
-# jobs      the default scheduler
-# rounds    scan_rounds
-# prepaid   rounds that are never padded, for any p
-# saving    rounds with the ordinary plans' account, for any p
-# overruns  rounds with the wide plans' account, for any p
-# workers   rounds of one worker each, which leaves scans that share a cache uncovered
-DESIGNS = ("jobs", "rounds", "prepaid", "saving", "overruns", "workers")
+# jobs     the default scheduler
+# rounds   scan_rounds
+# prepaid  rounds that are never padded, and so spend their deposits on noise
+# workers  rounds of one worker each, which leaves scans that share a cache uncovered
+DESIGNS = ("jobs", "rounds", "prepaid", "workers")
 _MEDIAN_SECONDS_PER_ROW, _STATISTIC_SIGMA, _RUN_SIGMA = 0.023 / 55e6 / 2, 1.15, 0.22
 _BATCH_EXPONENT, _SEGMENT_ROW_COUNT, _NEW_STATISTIC_SHARE = 0.83, 8e6, 0.06
 _STALL_PROBABILITY, _MEAN_STALL_SECONDS = 0.01, 0.01
@@ -54,6 +52,10 @@ class Day(NamedTuple):
 def compute_batch_seconds(task, _):
     seconds = sum(run.shared_seconds for run in task.runs) / task.part_count
     return seconds * len(task.runs) ** (_BATCH_EXPONENT - 1) * (not task.exact_parts)
+
+
+def _quote_deposit(quote_stake, run_count, patient_seconds, *_):
+    return quote_stake(run_count, patient_seconds, 0.0, False)
 
 
 def get_p99(waits):
@@ -71,6 +73,9 @@ class YearSimulation:
         if design == "workers":
             names = list(map(str, range(3 * size.worker_count)))
             self.hospital = RoundHospital(seed, replica_names=names)
+        if design == "prepaid":
+            for account in self.hospital.accounts.values():
+                account.quote_stake = functools.partial(_quote_deposit, account.quote_stake)
         self.hospital.compute_scan_seconds = compute_batch_seconds
         self.hospital.draw_slowdown = self._draw_slowdown
         self.hospital.draw_stall_seconds = self._draw_stall_seconds
@@ -94,11 +99,6 @@ class YearSimulation:
             return create_unmeasured_statistic(self._patient_seconds), seconds
         segment_count = math.ceil(row_count / _SEGMENT_ROW_COUNT)
         statistic = hospital.create_statistic(self._patient_seconds, segment_count)
-        if self._design == "overruns":
-            statistic.account = hospital.accounts["rounds/wide"]
-        elif self._design in ("prepaid", "saving"):
-            statistic.account = hospital.accounts["rounds/ordinary"]
-            statistic.account.saves_deposits = self._design == "saving"
         return statistic, seconds
 
     def _draw_statistics(self, count):
@@ -156,8 +156,8 @@ def _simulate_year(design, size_name, microseconds, arguments):
     periods = days[:1], days[:30], days[-30:]
     cells = [size_name, f"{microseconds:g}", design, *map(_describe_days, periods)]
     if design != "jobs":
-        accounts = simulation.hospital.accounts
-        assert all(accounts[n].spent_evidence < e for n, e in evidence.YEARLY_EVIDENCE.items())
+        accounts = simulation.hospital.accounts.values()
+        cells.append(f"{sum(account.spent_evidence for account in accounts):.2f}")
         cells.append(f"{sum(map(len, simulation.hospital.stored_evidence.values())):,}")
     print("|", " | ".join(cells), "|", flush=True)
 
@@ -166,14 +166,16 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--design", nargs="+", choices=DESIGNS, default=DESIGNS[:2])
     parser.add_argument("--size", nargs="+", choices=SIZES, default=["medium"])
-    parser.add_argument("--patient-microseconds", nargs="+", type=float, default=[5, 20, 378])
+    parser.add_argument("--patient-microseconds", nargs="+", type=float, default=[5, 20, 45, 378])
     parser.add_argument("--day-count", type=int, default=365)
     parser.add_argument("--slowdown", type=float, default=1, help="of the scans in bursts")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--process-count", type=int, default=3)
     arguments = parser.parse_args()
     print("Medians over days, in ms: a lone run's mean wait; its p99; the burst's p99")
-    print("| Size | p, µs | Design | Day 1 | First 30 days | Last 30 days | Log entries |")
+    print(
+        "| Size | p, µs | Design | Day 1 | First 30 days | Last 30 days | Evidence | Log entries |"
+    )
     cases = itertools.product(arguments.size, arguments.patient_microseconds, arguments.design)
     with multiprocessing.Pool(arguments.process_count) as pool:
         pool.starmap(_simulate_year, [(d, s, p, arguments) for s, p, d in cases], 1)

@@ -9,7 +9,7 @@ import pytest
 from riverbend.owner.compute.padding.evidence import MAX_POOL_EVIDENCE
 from riverbend.owner.compute.rounds import evidence, noise
 
-ORDER = noise.RENYI_ORDER
+ORDER, TERMS = noise.RENYI_ORDER, evidence.ACCOUNT_TERMS
 
 
 def compute_log_moment(shift):
@@ -54,20 +54,22 @@ def test_draws_have_the_distribution_of_the_proof():
 
 
 def test_accounts_add_up_to_the_stated_bound():
-    total, delta = sum(evidence.YEARLY_EVIDENCE.values()), 0.8e-5
+    total, delta = sum(terms.yearly_evidence for terms in TERMS.values()), 0.8e-5
     epsilon = 3 * total + math.log1p(-1 / ORDER) - math.log(delta * ORDER) / (ORDER - 1)
     assert epsilon < 4.4
     assert total < sum(MAX_POOL_EVIDENCE.values())
 
 
-@pytest.mark.parametrize("name", evidence.YEARLY_EVIDENCE)
+@pytest.mark.parametrize("name", TERMS)
 @pytest.mark.parametrize("seed", range(3))
 def test_no_history_spends_more_than_the_log_and_the_year_allow(name, seed):
     generator, totals, charged_evidence, day_count = random.Random(seed), [0.0], 0.0, 0.0
     for _ in range(300):
         # Each leader has its own clock.
         day_count = generator.uniform(-100, 1000)
-        account = evidence.create_account(name, lambda d=day_count: d, totals.append, max(totals))
+        account = evidence.EvidenceAccount(
+            TERMS[name], lambda d=day_count: d, totals.append, max(totals)
+        )
         stakes = []
         for _ in range(generator.randrange(60)):
             fields = generator.choice([1, 5000]), 1.0, math.inf, generator.random() < 0.1
@@ -78,34 +80,44 @@ def test_no_history_spends_more_than_the_log_and_the_year_allow(name, seed):
                 account.close_stake(stake := stakes.pop(0), level)
                 charged_evidence += 0 if level is None else stake.evidence / 4**level
                 assert charged_evidence <= max(totals) + 1e-12
-    assert 0.9 < max(totals) / evidence.YEARLY_EVIDENCE[name] < 1 + 1e-6
+    assert 0.9 < max(totals) / TERMS[name].yearly_evidence < 1 + 1e-6
 
 
-def spend_rounds(account, count, overrun_level):
+def spend_rounds(account, count, overrun_level, run_count=1):
     """Return the last stake."""
     for _ in range(count):
-        account.open_stake(stake := account.quote_stake(1, 5e-6, math.inf, False))
+        account.open_stake(stake := account.quote_stake(run_count, 5e-6, math.inf, False))
         account.close_stake(stake, overrun_level)
     return stake
 
 
-def test_overruns_spend_only_savings_which_then_recover():
-    punctual, late = (evidence.create_account("rounds/ordinary", float, float) for _ in range(2))
-    usual_stake, late_stake = spend_rounds(punctual, 2000, None), spend_rounds(late, 2000, 0)
-    assert late.spent_evidence == punctual.spent_evidence
-    assert usual_stake.evidence > 50 * late_stake.evidence >= 50 * late_stake.deposit
-    assert spend_rounds(late, 6000, None).evidence > usual_stake.evidence
+@pytest.mark.parametrize("recovery", ["runs", "days"])
+def test_overruns_spend_only_savings_which_then_recover(recovery):
+    day_counts = [0]
+    account = evidence.EvidenceAccount(TERMS["rounds/ordinary"], lambda: day_counts[-1], float)
+    usual_stake, late_stake = spend_rounds(account, 1, None), spend_rounds(account, 2000, 0)
+    assert usual_stake.evidence > 50 * late_stake.evidence
+    assert late_stake.deposit == usual_stake.deposit
+    day_counts.append(7 * (recovery == "days"))
+    stake = spend_rounds(account, 2 if recovery == "days" else 10_000, None)
+    assert stake.evidence == pytest.approx(usual_stake.evidence, rel=0.01)
 
 
-def test_deposits_are_equal_all_year_and_need_few_log_entries():
-    day_counts, totals = [0], []
-    account = evidence.create_account("rounds/ordinary", lambda: day_counts[-1], totals.append)
-    deposits = []
-    for day_count in range(366):
-        day_counts.append(day_count)
-        for _ in range(40):
-            account.open_stake(stake := account.quote_stake(50, 5e-6, math.inf, False))
-            account.close_stake(stake, 0)
-        deposits.append(stake.deposit)
+def test_deposits_are_equal_all_year_even_if_every_round_overruns():
+    day_counts, totals, deposits = [0], [], []
+    terms = TERMS["rounds/ordinary"]
+    account = evidence.EvidenceAccount(terms, lambda: day_counts[-1], totals.append)
+    for index in range(366 * 40):
+        day_counts.append(index / 40)
+        deposits.append(spend_rounds(account, 1, 0, run_count=50).deposit)
     assert min(deposits) == max(deposits)
-    assert len(totals) < 366 * 2000 / 200
+    assert account.spent_evidence > 0.5
+    # One entry for 2,000 runs a day would be 732,000.
+    assert len(totals) < 1500
+
+
+def test_log_covers_a_round_whose_leader_fails():
+    totals = []
+    account = evidence.EvidenceAccount(TERMS["rounds/ordinary"], float, totals.append)
+    account.open_stake(stake := account.quote_stake(1, 1e-4, math.inf, False))
+    assert totals[0] >= stake.evidence

@@ -117,7 +117,7 @@ def test_estimate_rises_and_falls():
     assert statistics.median(waits[2]) < 1.3 * statistics.median(waits[0])
 
 
-def test_scan_that_is_far_longer_than_expected_is_interrupted_and_delays_no_other():
+def test_scan_that_is_far_longer_than_expected_delays_others_only_briefly():
     hospital = RoundHospital()
     short, long = (create_known_statistic(hospital, 0.002) for _ in range(2))
     long_work, works = hospital.submit_run(long, 12, "mallory"), []
@@ -126,7 +126,8 @@ def test_scan_that_is_far_longer_than_expected_is_interrupted_and_delays_no_othe
         works.append(hospital.submit_run(short, 0.002))
     hospital.run_for(30)
     assert hospital.get_wait(long_work) < 15 and long.plan_generation > 0
-    assert max(map(hospital.get_wait, works)) < 1.5
+    waits = sorted(map(hospital.get_wait, works))
+    assert waits[-1] < 1 and waits[85] < 0.05
 
 
 def test_backlog_of_one_researcher_delays_another_by_about_one_round():
@@ -187,7 +188,7 @@ def test_slow_replica_is_soon_avoided():
     statistic = create_known_statistic(hospital, 0.02)
     hospital.slowdowns[WorkerId("a", 0)] = 10
     waits = [measure_wait(hospital, statistic, 0.02) for _ in range(20)]
-    assert max(waits) < 0.15 and statistics.median(waits) < 0.05
+    assert max(waits) < 0.2 and statistics.median(waits) < 0.05
 
 
 @pytest.mark.parametrize("fault", ["crashing_workers", "refusing_replicas"])

@@ -9,6 +9,7 @@ from riverbend.owner.state.commands import Candidate
 from riverbend.protocol.calls import Call
 from riverbend.protocol.encoding import Count
 
+MAX_LEVEL_COUNT = 8
 _Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e7)]
 
 
@@ -58,4 +59,4 @@ class ExecuteRound(Call[RoundResult], frozen=True):
     scans: Annotated[list[Scan], msgspec.Meta(min_length=1)]
     noise_scale: _Seconds
     # By level, the time past which a draw is an overrun. The first is the padded duration.
-    thresholds: Annotated[list[_Seconds], msgspec.Meta(min_length=1, max_length=16)]
+    thresholds: Annotated[list[_Seconds], msgspec.Meta(min_length=1, max_length=MAX_LEVEL_COUNT)]

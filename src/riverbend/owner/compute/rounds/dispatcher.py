@@ -64,12 +64,13 @@ class RoundDispatcher(Dispatcher[Statistic]):
         start_time = calendar.timegm((year, 1, 1, 0, 0, 0))
         # What padding has spent in this year is missing from the rounds' limits.
         pools = (self._read_evidence(year, dataset, f"{pool}/") for pool in MAX_POOL_EVIDENCE)
-        return evidence.create_account(
-            name,
+        terms = evidence.ACCOUNT_TERMS[name]
+        share = 1 - sum(pools) / sum(MAX_POOL_EVIDENCE.values())
+        return evidence.EvidenceAccount(
+            terms._replace(yearly_evidence=terms.yearly_evidence * share),
             lambda: (get_unix_milliseconds() / 1000 - start_time) / _DAY_SECONDS,
             functools.partial(self._store_evidence, year, dataset, name),
             self._read_evidence(year, dataset, name),
-            1 - sum(pools) / sum(MAX_POOL_EVIDENCE.values()),
         )
 
     def clear_accounts(self) -> None:

@@ -1,13 +1,15 @@
 """The accounts that bound what a dataset's rounds reveal in a budget year.
 
-An account's yearly limit accrues day by day, so the noise follows the recent load and not the date.
-A round gets a stake: the evidence that it spends if it overruns, which sets its noise.
+balance    what has accrued of the yearly limit, day by day, and is not spent
+deposit    a fixed, small share of the balance, which each run may spend whatever its duration
+savings    the deposits that rounds have not spent, up to a limit
+stake      what a round spends if it overruns, which sets its noise: deposits and some savings
+
+So overruns, as from waits for a core, can use up the savings, but not the balance.
 """
 
-import abc
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
 from typing import NamedTuple
 
 from riverbend.owner.compute.rounds.noise import (
@@ -18,58 +20,88 @@ from riverbend.owner.compute.rounds.noise import (
 )
 
 _YEAR_DAY_COUNT = 366
-# The log is given this share of the initial balance more than has been spent, so that few rounds
-# need an entry. A new leader counts it as spent.
-_PREPAID_LEASE_SHARE = 1 / 256
-# The initial balance pays for this many days of this many runs. Deposits are constant until half of
-# it is gone. Under a higher load they settle at the accrual per run.
-_INITIAL_DAY_COUNT, _EXPECTED_DAILY_RUN_COUNT = 30, 2000
-# As shares of that half: the savings with which a leader starts, and the most that it keeps.
-_INITIAL_SAVINGS_SHARE, _MAX_SAVINGS_SHARE = 1 / 8, 1 / 4
-# A round of n runs stakes at most n / (n + this) of the savings.
-_SAVINGS_RUN_COUNT = 64
+# Deposits and savings are constant while the balance exceeds this share of the initial one.
+_USABLE_SHARE = 2 / 3
+# Without runs, the savings grow by this share of the accrual.
+_IDLE_ACCRUAL_SHARE = 3 / 4
+# A round stakes at most this share of the savings, and of what remains of the yearly limit.
+_MAX_STAKED_SHARE = 1 / 4
 # A round that has no use for this many of its deposits is faster without padding.
 _MIN_PADDED_DEPOSIT_COUNT = 6
 # A measuring round stakes at most this many of its deposits.
 _MEASURING_DEPOSIT_COUNT = 8
-# Noise alone causes overruns that take this share of the deposits.
+# Noise alone causes overruns that take at most this share of the deposits.
 _NOISE_OVERRUN_SHARE = 1 / 8
-# The levels of an OverrunAccount's stake.
-_LEVEL_COUNT = 4
+# The log is given this share of the usable balance more than is needed, so that few rounds need an
+# entry. A new leader counts it as spent.
+_LEASE_SHARE = 1 / 64
+
+
+class AccountTerms(NamedTuple):
+    """The constants of one account."""
+
+    # Its plans' largest patient_seconds.
+    max_patient_seconds: float
+    yearly_evidence: float
+    # The share of that which has accrued when the year starts.
+    initial_share: float
+    # The daily load whose deposits equal the accrual. Under a higher one, they can shrink to it.
+    daily_run_count: float
+    # The limit of the savings, as a share of the usable balance.
+    savings_share: float
+    # A lone run of a plan with this patient_seconds stakes _MAX_STAKED_SHARE.
+    unit_patient_seconds: float
+    max_margin_scale_count: float
+    # Whether the log also covers the stakes of running rounds, which a failover then forfeits.
+    stores_stakes: bool = True
+
+
+# The yearly limits add up to (4.4, 1e-5)-DP. With the last, sorted pairs fit the default deadline.
+ACCOUNT_TERMS = {
+    "rounds/ordinary": AccountTerms(128e-6, 0.55, 30 / 396, 2000, 1 / 4, 128e-6, 11),
+    "rounds/wide": AccountTerms(0.012, 0.17, 30 / 396, 1000, 1, 0.002, 11),
+    "rounds/widest": AccountTerms(math.inf, 0.13, 3 / 4, 100, 1, 0.2, 8.5, stores_stakes=False),
+}
+
+
+def choose_account_name(patient_seconds: float) -> str:
+    """Return the account of a plan."""
+    items = ACCOUNT_TERMS.items()
+    return next(name for name, terms in items if patient_seconds <= terms.max_patient_seconds)
 
 
 class Stake(NamedTuple):
     """The evidence that a round spends if it overruns at level 0."""
 
     evidence: float
+    # The part of evidence that is its runs' own.
+    deposit: float
     # By how many noise scales its padded duration exceeds its estimate, or 0 if it has none.
     margin_scale_count: float = 0.0
     level_count: int = 1
-    # The part of evidence that is charged at the start, whether or not it overruns.
-    deposit: float = 0.0
 
 
-@dataclass(eq=False)
-class EvidenceAccount(abc.ABC):
-    """The spent evidence and the stakes of running rounds stay below yearly_evidence."""
+class EvidenceAccount:
+    """The spent evidence and the stakes of running rounds stay below terms.yearly_evidence.
 
-    yearly_evidence: float
-    initial_share: float
-    # Returns the days since the start of the budget year.
-    get_day_count: Callable[[], float]
-    # Proposes a new total to the log, ahead of every later hold and decline.
-    store_evidence: Callable[[float], None]
-    spent_evidence: float = 0.0
+    get_day_count returns the days since the start of the budget year. store_evidence proposes a
+    new total to the log, ahead of every later hold and decline.
+    """
 
-    def get_balance(self) -> float:
-        """Return the evidence that has accrued and is not spent. It is positive."""
-        year_share = min(max(self.get_day_count() / _YEAR_DAY_COUNT, 0), 1)
-        accrued_share = self.initial_share + (1 - self.initial_share) * year_share
-        # After a leader whose clock was ahead, more may be spent than has accrued by this one's.
-        min_balance = (self.yearly_evidence - self.spent_evidence) * self.initial_share / 64
-        return max(self.yearly_evidence * accrued_share - self.spent_evidence, min_balance)
+    def __init__(
+        self,
+        terms: AccountTerms,
+        get_day_count: Callable[[], float],
+        store_evidence: Callable[[float], None],
+        spent_evidence: float = 0.0,
+    ) -> None:
+        self.terms = terms
+        self.spent_evidence = self._stored_evidence = spent_evidence
+        self._get_day_count, self._store_evidence = get_day_count, store_evidence
+        self._staked_evidence = 0.0
+        self._savings = terms.savings_share * self._get_usable_balance()
+        self._refill_day_count = get_day_count()
 
-    @abc.abstractmethod
     def quote_stake(
         self, run_count: int, patient_seconds: float, max_evidence: float, is_measuring: bool
     ) -> Stake:
@@ -77,149 +109,62 @@ class EvidenceAccount(abc.ABC):
 
         The round has no use for more than max_evidence. A measuring one is not padded.
         """
-
-    @abc.abstractmethod
-    def open_stake(self, stake: Stake) -> None:
-        """Set aside the last result of quote_stake."""
-
-    @abc.abstractmethod
-    def close_stake(self, stake: Stake, overrun_level: int | None) -> None:
-        """Spend or return a stake. A round without a reply counts as an overrun at level 0."""
-
-
-def _compute_charge(stake: Stake, overrun_level: int | None) -> float:
-    return 0.0 if overrun_level is None else compute_level_evidence(stake.evidence, overrun_level)
-
-
-@dataclass(eq=False)
-class PrepaidAccount(EvidenceAccount):
-    """Charges each run a deposit that no duration affects.
-
-    What its round does not spend is saved, and later rounds stake the savings for narrower noise.
-    So waits for a core can use up the savings, but never the account.
-    """
-
-    saves_deposits: bool = True
-
-    def __post_init__(self) -> None:
-        self._stored_evidence = self.spent_evidence
-        # The initial savings are charged with the first round.
-        self._savings = self._uncharged_savings = (
-            _INITIAL_SAVINGS_SHARE * self._get_usable_balance()
-        )
-
-    def quote_stake(
-        self, run_count: int, patient_seconds: float, max_evidence: float, is_measuring: bool
-    ) -> Stake:
-        """See EvidenceAccount."""
-        deposit = self._compute_deposit(run_count)
-        if not self.saves_deposits or max_evidence < _MIN_PADDED_DEPOSIT_COUNT * deposit:
-            return Stake(deposit, deposit=deposit)
-        evidence = deposit + self._savings * run_count / (run_count + _SAVINGS_RUN_COUNT)
-        evidence = min(evidence, max_evidence, MAX_DRAW_EVIDENCE)
+        terms = self.terms
+        limit = min(_MAX_STAKED_SHARE * self._get_unspent_evidence(), MAX_DRAW_EVIDENCE)
+        horizon_count = terms.daily_run_count * _USABLE_SHARE * _YEAR_DAY_COUNT
+        horizon_count *= terms.initial_share / (1 - terms.initial_share)
+        deposit = min(self._get_usable_balance() * run_count / (horizon_count + run_count), limit)
+        if max_evidence < _MIN_PADDED_DEPOSIT_COUNT * deposit:
+            return Stake(deposit, deposit)
+        # The sum of all margins is least if stakes are proportional to patient_seconds**(2/3).
+        share = min(run_count * math.pow(patient_seconds / terms.unit_patient_seconds, 2 / 3), 1)
+        evidence = deposit + _MAX_STAKED_SHARE * share * self._savings
+        evidence = min(evidence, max_evidence, limit)
         if is_measuring:
-            return Stake(min(evidence, _MEASURING_DEPOSIT_COUNT * deposit), deposit=deposit)
-        margin_scale_count = math.log(NOISE_SHIFT * evidence / deposit / _NOISE_OVERRUN_SHARE)
+            return Stake(min(evidence, _MEASURING_DEPOSIT_COUNT * deposit), deposit)
+        scale_count = math.log(NOISE_SHIFT * evidence / deposit / _NOISE_OVERRUN_SHARE)
         # An overrun at the widest level spends less than the deposit.
         level_count = 2 + int(math.log(evidence / deposit, LEVEL_FACTOR**2))
-        return Stake(evidence, margin_scale_count, level_count, deposit)
+        return Stake(evidence, deposit, min(scale_count, terms.max_margin_scale_count), level_count)
 
     def open_stake(self, stake: Stake) -> None:
-        """See EvidenceAccount."""
+        """Set aside the last result of quote_stake."""
+        self._staked_evidence += stake.evidence
         self._savings -= stake.evidence - stake.deposit
-        self.spent_evidence += stake.deposit + self._uncharged_savings
-        self._uncharged_savings = 0.0
-        if self.spent_evidence > self._stored_evidence:
-            initial_balance = self.yearly_evidence * self.initial_share
-            lease = min(initial_balance, self.get_balance()) * _PREPAID_LEASE_SHARE
-            self._stored_evidence = self.spent_evidence + lease
-            self.store_evidence(self._stored_evidence)
+        self._update_log()
 
     def close_stake(self, stake: Stake, overrun_level: int | None) -> None:
-        """See EvidenceAccount."""
-        savings = self._savings + stake.evidence - _compute_charge(stake, overrun_level)
-        self._savings = min(savings, _MAX_SAVINGS_SHARE * self._get_usable_balance())
+        """Spend or return a stake. A round without a reply counts as an overrun at level 0."""
+        terms, day_count = self.terms, self._get_day_count()
+        charge = (
+            0.0 if overrun_level is None else compute_level_evidence(stake.evidence, overrun_level)
+        )
+        self._staked_evidence -= stake.evidence
+        self.spent_evidence += charge
+        self._update_log()
+        year_share = (day_count - self._refill_day_count) / _YEAR_DAY_COUNT
+        accrual = terms.yearly_evidence * (1 - terms.initial_share) * year_share
+        savings = self._savings + stake.evidence - charge
+        savings += max(_IDLE_ACCRUAL_SHARE * accrual - stake.deposit, 0)
+        self._savings = min(savings, terms.savings_share * self._get_usable_balance())
+        self._refill_day_count = day_count
+
+    def _update_log(self) -> None:
+        evidence = self.spent_evidence + self._staked_evidence * self.terms.stores_stakes
+        if evidence > self._stored_evidence:
+            balance = min(self._get_usable_balance(), self._get_unspent_evidence())
+            self._stored_evidence = evidence + _LEASE_SHARE * balance
+            self._store_evidence(self._stored_evidence)
+
+    def _get_unspent_evidence(self) -> float:
+        # The log rounds each total up to a multiple of 1e-12, so it can reach the limit.
+        return max(self.terms.yearly_evidence - self.spent_evidence - self._staked_evidence, 1e-18)
 
     def _get_usable_balance(self) -> float:
-        return min(self.get_balance(), self.yearly_evidence * self.initial_share / 2)
-
-    def _compute_deposit(self, run_count: int) -> float:
-        balance = self._get_usable_balance() - self._uncharged_savings
-        horizon_run_count = _EXPECTED_DAILY_RUN_COUNT * _INITIAL_DAY_COUNT / 2
-        return min(balance * run_count / (horizon_run_count + run_count), MAX_DRAW_EVIDENCE)
-
-
-@dataclass(eq=False, kw_only=True)
-class OverrunAccount(EvidenceAccount):
-    """Charges only overruns. Its plans' margins are so wide that those are rare."""
-
-    # A plan with this patient_seconds stakes this share of the balance. The sum of all margins is
-    # least if the share is proportional to patient_seconds**(2/3).
-    unit_patient_seconds: float
-    unit_share: float
-    margin_scale_count: float
-    _open_evidence: float = 0.0
-
-    def quote_stake(
-        self, run_count: int, patient_seconds: float, max_evidence: float, is_measuring: bool
-    ) -> Stake:
-        """See EvidenceAccount."""
-        share = self.unit_share * math.pow(patient_seconds / self.unit_patient_seconds, 2 / 3)
-        balance = min(self.get_balance(), self.yearly_evidence * self.initial_share)
-        unspent_evidence = self.yearly_evidence - self.spent_evidence - self._open_evidence
-        evidence = min(balance * min(share, 1 / 4), unspent_evidence / 4, MAX_DRAW_EVIDENCE)
-        evidence = min(evidence, max_evidence)
-        if is_measuring:
-            return Stake(compute_level_evidence(evidence, 1))
-        return Stake(evidence, self.margin_scale_count, _LEVEL_COUNT)
-
-    def open_stake(self, stake: Stake) -> None:
-        """See EvidenceAccount."""
-        self._open_evidence += stake.evidence
-
-    def close_stake(self, stake: Stake, overrun_level: int | None) -> None:
-        """See EvidenceAccount."""
-        self._open_evidence -= stake.evidence
-        if overrun_level is not None:
-            self.spent_evidence += _compute_charge(stake, overrun_level)
-            self.store_evidence(self.spent_evidence)
-
-
-# The accounts of a dataset, with the largest patient_seconds of each one's plans.
-MAX_PATIENT_SECONDS = {"rounds/ordinary": 32e-6, "rounds/wide": 0.012, "rounds/widest": math.inf}
-# These add up to (4.4, 1e-5)-DP.
-YEARLY_EVIDENCE = {"rounds/ordinary": 0.5, "rounds/wide": 0.2, "rounds/widest": 0.15}
-
-
-def choose_account_name(patient_seconds: float) -> str:
-    """Return the account of a plan."""
-    return next(name for name, limit in MAX_PATIENT_SECONDS.items() if patient_seconds <= limit)
-
-
-def create_account(
-    name: str,
-    get_day_count: Callable[[], float],
-    store_evidence: Callable[[float], None],
-    spent_evidence: float = 0.0,
-    yearly_share: float = 1.0,
-) -> EvidenceAccount:
-    """Return the account called name, which may spend yearly_share of its YEARLY_EVIDENCE."""
-    # The log rounds each total up, and an account without a balance would have infinite noise.
-    evidence = max(YEARLY_EVIDENCE[name] * yearly_share, spent_evidence + 1e-12)
-    initial_share = _INITIAL_DAY_COUNT / (_INITIAL_DAY_COUNT + _YEAR_DAY_COUNT)
-    fields = get_day_count, store_evidence, spent_evidence
-    if name == "rounds/ordinary":
-        return PrepaidAccount(evidence, initial_share, *fields)
-    if name == "rounds/wide":
-        return OverrunAccount(
-            evidence,
-            initial_share,
-            *fields,
-            unit_patient_seconds=0.0004,
-            unit_share=1 / 32,
-            margin_scale_count=11,
-        )
-    # With these values, a plan over sorted pairs fits the default deadline.
-    return OverrunAccount(
-        evidence, 1 / 2, *fields, unit_patient_seconds=0.2, unit_share=1 / 4, margin_scale_count=8.5
-    )
+        terms = self.terms
+        year_share = min(max(self._get_day_count() / _YEAR_DAY_COUNT, 0), 1)
+        accrued_share = terms.initial_share + (1 - terms.initial_share) * year_share
+        balance = terms.yearly_evidence * accrued_share - self.spent_evidence
+        # After a leader whose clock was ahead, more may be spent than has accrued by this one's.
+        balance = max(balance, self._get_unspent_evidence() * terms.initial_share / 64)
+        return min(balance, terms.yearly_evidence * terms.initial_share * _USABLE_SHARE)

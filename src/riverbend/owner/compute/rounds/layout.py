@@ -14,7 +14,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from riverbend.owner.compute.jobs import WorkerId
-from riverbend.owner.compute.rounds.calls import ExecuteRound, Scan
+from riverbend.owner.compute.rounds.calls import MAX_LEVEL_COUNT, ExecuteRound, Scan
 from riverbend.owner.compute.rounds.costs import weigh_runs
 from riverbend.owner.compute.rounds.evidence import Stake
 from riverbend.owner.compute.rounds.noise import LEVEL_FACTOR, MEAN_SCALE_COUNT, compute_noise_scale
@@ -27,9 +27,9 @@ PART_OVERHEAD_SECONDS, _MIN_PART_SECONDS = 0.001, 0.002
 _DEVIATION_COUNT = 0.5
 # A padded duration is this many times the estimate, plus the margin.
 _PADDING_FACTOR = 1.05
-# The noise scale is at least these shares of the estimate and of the expected waits for a core,
-# since narrower noise would only make the overruns that their variation causes costlier.
-_MIN_SCALE_SHARE, _WAIT_SCALE_SHARE = 0.02, 0.25
+# The noise scale is at least this, plus these shares of the estimate and of the expected waits for a
+# core. Narrower noise would only make the overruns that jitter causes costlier.
+_MIN_SCALE_SECONDS, _MIN_SCALE_SHARE, _WAIT_SCALE_SHARE = 0.0005, 0.02, 0.25
 # Each level's margin has this many more of its scales than the one below, and at most this scale.
 _LEVEL_MARGIN_SCALE_COUNT, _MAX_LEVEL_SCALE_SECONDS = 0.7, 0.5
 # A replica's slowdown counts as waits only beyond this, since rare stalls alone cause that.
@@ -63,7 +63,7 @@ class Quote(NamedTuple):
     def list_thresholds(self) -> list[float]:
         """Return ExecuteRound.thresholds."""
         seconds, thresholds = self.min_seconds - self.margin_seconds, [self.min_seconds]
-        for level in range(1, self.stake.level_count):
+        for level in range(1, min(self.stake.level_count, MAX_LEVEL_COUNT)):
             if (scale := self.noise_scale * LEVEL_FACTOR**level) <= _MAX_LEVEL_SCALE_SECONDS:
                 count = self.stake.margin_scale_count + _LEVEL_MARGIN_SCALE_COUNT * level
                 thresholds.append(seconds + count * scale)
@@ -80,7 +80,9 @@ def quote_round(
 ) -> Quote:
     """Return the noise for run_count distinct runs, whose busiest worker needs load_seconds."""
     wait_seconds = load_seconds * max(slowdown - _IGNORED_SLOWDOWN, 0)
-    min_scale = _MIN_SCALE_SHARE * load_seconds + _WAIT_SCALE_SHARE * wait_seconds
+    min_scale = (
+        _MIN_SCALE_SECONDS + _MIN_SCALE_SHARE * load_seconds + _WAIT_SCALE_SHARE * wait_seconds
+    )
     max_evidence = (sensitivity_seconds / min_scale) ** 2
     load_seconds += wait_seconds
     fields = statistic.limits.patient_seconds, max_evidence, is_measuring
@@ -248,7 +250,11 @@ def build_round(
     )
     hedge_seconds += _HEDGE_SECONDS + _HEDGE_SCALE_COUNT * quote.noise_scale + other_seconds
     hedge_seconds += 3 * quote.noise_scale * (not quote.min_seconds)
-    is_predictable = not needs_planning and all(item.cost.scan_count for item in statistics)
+    if all(item.batch.is_hedged for item in requests):
+        # The runs may be the cause, and would then hold every replica until their CPU limit.
+        hedge_seconds += max(scan.task.max_cpu_seconds for scan in scans)
+    is_known = not needs_planning and all(item.cost.scan_count for item in statistics)
+    is_predictable = not needs_planning and all(item.cost.measurement_count for item in statistics)
     return Round(
         replica,
         ExecuteRound(scans, quote.noise_scale, quote.list_thresholds()),
@@ -259,7 +265,7 @@ def build_round(
         load_seconds,
         expected_seconds,
         is_predictable and not streamed,
-        now + hedge_seconds + _PLANNING_SECONDS * (not is_predictable),
+        now + hedge_seconds + _PLANNING_SECONDS * (not is_known),
     )
 
 

@@ -11,7 +11,7 @@ from riverbend.owner.compute.arrays.placement import Placement
 from riverbend.owner.compute.jobs import Release, Work, WorkerId
 from riverbend.owner.compute.rounds.calls import ExecuteRound
 from riverbend.owner.compute.rounds.costs import ScanCost, weigh_runs
-from riverbend.owner.compute.rounds.evidence import EvidenceAccount, PrepaidAccount, Stake
+from riverbend.owner.compute.rounds.evidence import ACCOUNT_TERMS, EvidenceAccount, Stake
 from riverbend.owner.compute.rounds.failures import Failures
 
 # A researcher's runs start in arrival order while she uses less than this share of the workers.
@@ -40,7 +40,7 @@ class Statistic:
     @property
     def is_wide(self) -> bool:
         """Whether one patient can add so much time that its rounds are mostly padding."""
-        return not isinstance(self.account, PrepaidAccount)
+        return self.limits.patient_seconds > ACCOUNT_TERMS["rounds/ordinary"].max_patient_seconds
 
 
 @dataclass(slots=True, eq=False)
@@ -54,6 +54,8 @@ class Batch:
     # False after an error, of which one run may be the cause.
     accepts_runs: bool = True
     failures: Failures = field(default_factory=Failures)
+    # Whether one of its rounds has been overdue.
+    is_hedged: bool = False
     # The number of distinct parameters among its runs.
     run_count: int = 1
     # Its parts, and the most that one round takes. Both are 0 until its first round.

@@ -89,6 +89,7 @@ class RoundScheduler:
             if queue.has_passed(running.hedge_time):
                 running.hedge_time = math.inf
                 for batch, scan in zip(running.batches, running.call.scans, strict=True):
+                    batch.is_hedged = True
                     self._requeue_parts(batch, scan, now)
         effects: list[Effect] = [*self._side_tasks.start_attempts(), *self._start_rounds()]
         has_runs = bool(queue.batches or queue.list_rounds())
@@ -117,7 +118,9 @@ class RoundScheduler:
                 self._fail_scan(ended.replica, batch, scan, outcome)
             return
         factor = LEVEL_FACTOR ** (level or 0)
-        if ended.is_predictable:
+        # A wide plan's estimate is too rough to say anything about ordinary rounds.
+        is_rough = ended.batches[0].statistic.is_wide and self._has_ordinary_runs()
+        if ended.is_predictable and not is_rough:
             seconds = outcome.seconds - MEAN_SCALE_COUNT * call.noise_scale * factor
             ended.replica.slowdown = update_slowdown(
                 ended.replica.slowdown,
@@ -170,6 +173,9 @@ class RoundScheduler:
         long_rounds = (item for item in rounds if item.expected_seconds > LONG_ROUND_SECONDS)
         return [work for item in long_rounds for work in item.list_works() if not work.has_ended]
 
+    def _has_ordinary_runs(self) -> bool:
+        return self.queue.now < self._ordinary_run_time + _ORDINARY_MEMORY_SECONDS
+
     def _start_rounds(self) -> list[Round]:
         queue, started = self.queue, list[Round]()
         live = [replica for replica in queue.replicas.values() if replica.worker_count]
@@ -184,7 +190,7 @@ class RoundScheduler:
             and replica.list_idle_workers()
         ]
         idle.sort(key=lambda replica: replica.slowdown > _SLOW_REPLICA_FACTOR * min_slowdown)
-        has_ordinary_runs = queue.now < self._ordinary_run_time + _ORDINARY_MEMORY_SECONDS
+        has_ordinary_runs = self._has_ordinary_runs()
         for index, replica in enumerate(idle):
             wide_count = sum(item.batches[0].statistic.is_wide for item in queue.list_rounds())
             may_take_wide_plan = not has_ordinary_runs or wide_count < max(len(live) - 1, 1)
