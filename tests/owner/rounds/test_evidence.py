@@ -1,4 +1,4 @@
-"""The steps of the proof in journal/scan-rounds.md, and the accounts that it relies on."""
+"""The steps of the proof in journal/scan-rounds-argument.md, and the accounts that it relies on."""
 
 import math
 import random

@@ -27,8 +27,8 @@ PART_OVERHEAD_SECONDS, _MIN_PART_SECONDS = 0.001, 0.002
 _DEVIATION_COUNT = 0.5
 # A padded duration is this many times the estimate, plus the margin.
 _PADDING_FACTOR = 1.05
-# The noise scale is at least this, plus these shares of the estimate and of the expected waits for a
-# core. Narrower noise would only make the overruns that jitter causes costlier.
+# The noise scale is at least this, plus these shares of the estimate and of the expected waits for
+# a core. Narrower noise would only make the overruns that jitter causes costlier.
 _MIN_SCALE_SECONDS, _MIN_SCALE_SHARE, _WAIT_SCALE_SHARE = 0.0005, 0.02, 0.25
 # Each level's margin has this many more of its scales than the one below, and at most this scale.
 _LEVEL_MARGIN_SCALE_COUNT, _MAX_LEVEL_SCALE_SECONDS = 0.7, 0.5

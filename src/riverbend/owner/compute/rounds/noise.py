@@ -1,7 +1,8 @@
 """The noise of a measured time, and the evidence about a patient that a draw gives.
 
 A draw is a measured time plus Gumbel noise. It is an overrun if it exceeds a public threshold. Only
-an overrun is shown, and only an overrun spends evidence. journal/scan-rounds.md has the proof.
+an overrun is shown, and only an overrun spends evidence.
+journal/scan-rounds-argument.md has the proof.
 """
 
 import math

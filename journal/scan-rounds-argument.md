@@ -1,0 +1,78 @@
+# Why scan rounds hide one patient's time
+
+This is the argument for `owner/compute/rounds/`. It covers both designs that [scan-rounds.md](scan-rounds.md) compares: an unpadded round is a padded one whose threshold is 0.
+
+**Claim.** For each dataset and budget year, all times that a researcher or the hub can observe are together (4.4, 1e-5)-DP for one patient, under the assumptions below.
+The scheduler of 0.5 states the same figures for an evidence of 0.97, by a Gaussian approximation. This one has a proof, and an evidence of 0.85.
+
+## Assumptions
+
+p is a plan's `patient_seconds`, and a batch has k distinct runs.
+
+- **A1, the cost model.** A patient changes the time of any one part of a batch, and the sum over any consecutive parts, by at most k × p. That has to hold while the node's other workers scan too.
+  It does not matter which part she is in, or whether she moves other patients between parts.
+- **A2, shared caches.** A scan slows another only while both run. So if she prolongs some workers' scans by at most s, she prolongs no other worker's by more than s.
+- **A3, stalls.** Stalls and speeds do not depend on her, and the observer cannot place one to within her shift.
+- **A4, isolation.** A round affects neither later rounds nor the node's other messages, except through its reply.
+
+## The mechanism
+
+1. A node executes one **round** at a time, with at most one worker on each core. The leader fixes each worker's parts before the start.
+2. X is the time until the last worker has replied. By A1 and A2 she changes it by at most the **sensitivity** S, the largest sum of k × p on one worker, because a maximum moves no further than its arguments.
+3. A **draw** at the scale w is X + w × ln(37 / E), where E is a secret exponential. It is an **overrun** if it exceeds a public threshold.
+4. A round has up to eight **levels**. Each has twice the scale of the one below, and its own threshold. The node draws from the widest level down, and stops at the first overrun.
+   It replies at that noised time, or at the lowest threshold, the **padded duration**, if there is none. Noise is positive, so the reply is never due before X.
+5. Only after an overrun does each scan's CPU time get a draw, at the same level. Its sensitivity is its own k × p, plus S if the round has other scans.
+6. Nothing about the round leaves the node before the reply is due: no error, and no values. Sealing starts only then. The next round waits too, even if the leader has cancelled this one.
+
+So the leader sees the level, the noised times and outcomes that do not depend on her. Its queue, batches, hedges, estimates, deadlines and reports to the hub are post-processing, and need no argument.
+
+## The proof
+
+**One draw.** A draw is at most y with probability exp(−H(y)), where H(y) = 37 × exp((X − y) / w). Adding d × w to X multiplies H by c = exp(d).
+Let N be 1 for an overrun and otherwise 0, and let h be H at the shown time, which is the threshold if N is 0. The likelihood ratio of the two datasets is then L = c^N × exp(−(c − 1) × h).
+
+Without her, h is the smaller of E and H at the threshold. For an order a, let κ = a × d − ln(1 + a × (c − 1)). Integrating over E gives
+
+    mean of L^a × exp(−κ × N) = 1,
+
+for either sign of d and for every threshold. So a draw that does not overrun needs no charge, however near it came.
+
+**A year.** Scales and thresholds follow from what has been shown, so the product of these terms over all draws is a martingale with mean 1. If the κ of all overruns never add up to more than K, the mean of the year's L^a is at most exp(K).
+That is a Rényi divergence of K / (a − 1).
+
+With a = 6, the **evidence** of a draw is κ / 15, which is about d² for a small d. `compute_noise_scale` gives a scale at which that is at most the charge, up to d = 0.105. Each level quarters it.
+A round's **stake** covers the time and all CPU times at the lowest level, and is set aside before the round starts. The three accounts never spend more than 0.55 + 0.17 + 0.13 = 0.85. So the divergence is at most 2.55, and
+
+    epsilon = 2.55 + ln(5 / 6) − ln(6 × 0.8e-5) / 5 = 4.36.
+
+The sampler omits E over 36.7, which has probability 1e-16. Even 2e8 draws a year add under 0.2e-5 to delta, after the factor 1 + exp(epsilon).
+By a Gaussian approximation the best test is right 68% of the time. `tests/owner/rounds/test_evidence.py` checks each step numerically.
+
+**The approximation of 0.5 is too kind to plans over pairs.** They have d = 0.29, and the divergence of order 6 is infinite from d = 0.18 on. Rounds keep d lower, which doubles those plans' padding.
+
+## Cases that need a rule
+
+| Case | Rule |
+|---|---|
+| A scan reaches its CPU limit or deadline | Its values are discarded if its noised times pass the limit, whether or not it was interrupted. Noise is positive, so every interrupted scan is among those. All workers then rebuild the plan. |
+| An interrupted worker would plan again within the round, which is far more than p | A worker has at most one part of a statistic in a round. |
+| An interrupted scan would omit its sealing | Sealing is outside X. |
+| The event loop sleeps whole milliseconds from its last event, the last worker's reply | A thread sleeps until the absolute time, so the wakeup does not show X modulo 1 ms. |
+| A hedge | It is another round, with its own stake. |
+| A round without a reply | It is charged as an overrun at the lowest level. |
+| A wait for a core | It is part of X. Its overrun is paid by the runs' deposits and by savings from earlier deposits, which are spent at the rate of the accrual at most. |
+| A wide plan beside an ordinary one | They are never in one round, and so never on one node at the same time. |
+| A failover | The log holds the spent evidence, the running stakes and a lease, and the new leader counts all that as spent. An entry precedes every later hold and decline, as in 0.5. |
+| A wrong clock | It changes only how much has accrued, never the yearly limit. |
+| The year in which a hospital turns rounds on | Each limit shrinks by the share of 0.97 that the other scheduler has spent. |
+
+## What is not covered
+
+- **A core that is s times slower,** or that other programs share, multiplies her shift by s, as in 0.5.
+- **Other processes on the machine** can time a scan through its caches: the replica itself, a worker that plans or seals, and other nodes. Only scans of one node are covered. The replica also handles each worker's reply at its real time.
+- **A worker that is stopped** during a round is killed within 0.1 s, unless it has replied. So whoever can stop it at a chosen microsecond learns whether it had finished, as in 0.5. The same holds for one that is silent for over 10 s.
+- **A leader that crashes** may not have committed its last entry, while its round still delays the next leader's. For plans with p over 12 ms the log omits running stakes, since each failover would forfeit an eighth of their year.
+- **An interrupt's own latency,** and the smaller reply of an interrupted worker.
+- **No limit for one statistic or one researcher.** In 0.5 one statistic could reach only 0.13, or 57%. Now it can reach its account's whole limit over a year. One researcher can also use up the savings, which widens the others' noise until those recover.
+- Loads, an import's thresholds and recovery from engine errors are as in 0.5.
