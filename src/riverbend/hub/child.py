@@ -1,6 +1,7 @@
 """The children of a hub replica: its gateways, and the process that maintains its blob store."""
 
 import asyncio
+import logging
 import os
 import socket
 
@@ -22,6 +23,8 @@ from riverbend.system.configuration import NodeConfig
 from riverbend.transport.identity import Credentials
 from riverbend.transport.rpc import Connection
 from riverbend.transport.sockets import listen
+
+_logger = logging.getLogger(__name__)
 
 
 class HubChild:
@@ -70,7 +73,7 @@ class HubChild:
 
 def _exit_on_failure(task: "asyncio.Task[None]") -> None:
     if not task.cancelled() and task.exception():
-        task.print_stack()
+        _logger.critical("a background task failed", exc_info=task.exception())
         os._exit(1)
 
 
