@@ -49,6 +49,9 @@ A round's **stake** covers the time and all CPU times at the lowest level, and i
 The sampler omits E over 36.7, which has probability 1e-16. Even 2e8 draws a year add under 0.2e-5 to delta, after the factor 1 + exp(epsilon).
 By a Gaussian approximation the best test is right 68% of the time. `tests/owner/rounds/test_evidence.py` checks each step numerically.
 
+**One statistic** also has its own account, with the limit 0.126 of 0.5. It bounds what is learned of a patient who affects no other statistic.
+If her shift of one part is at most s, no draw of the round moves by more than 2s / (s + S) of its sensitivity. So that account is charged the square of this share.
+
 **The approximation of 0.5 is too kind to plans over pairs.** They have d = 0.29, and the divergence of order 6 is infinite from d = 0.18 on. Rounds keep d lower, which doubles those plans' padding.
 
 ## Cases that need a rule
@@ -74,5 +77,5 @@ By a Gaussian approximation the best test is right 68% of the time. `tests/owner
 - **A worker that is stopped** during a round is killed within 0.1 s, unless it has replied. So whoever can stop it at a chosen microsecond learns whether it had finished, as in 0.5. The same holds for one that is silent for over 10 s.
 - **A leader that crashes** may not have committed its last entry, while its round still delays the next leader's. For plans with p over 12 ms the log omits running stakes, since each failover would forfeit an eighth of their year.
 - **An interrupt's own latency,** and the smaller reply of an interrupted worker.
-- **No limit for one statistic or one researcher.** In 0.5 one statistic could reach only 0.13, or 57%. Now it can reach its account's whole limit over a year. One researcher can also use up the savings, which widens the others' noise until those recover.
+- **One researcher** can use up the savings, which widens the others' noise until those recover. Deposits, and so the widest noise, stay as they are.
 - Loads, an import's thresholds and recovery from engine errors are as in 0.5.

@@ -33,7 +33,7 @@ class RoundHospital:
         self.scheduler = RoundScheduler()
         self.workers = [WorkerId(n, index) for n in replica_names for index in range(worker_count)]
         self.scheduler.set_workers(dict.fromkeys(self.workers, frozenset([SNAPSHOT_ID])), {})
-        # By account name, each total that has been proposed to the log.
+        # By account name, each total that has been proposed to the log. "" has all statistics'.
         self.stored_evidence = collections.defaultdict(list)
         self.accounts = {}
         for name in evidence.ACCOUNT_TERMS:
@@ -67,7 +67,9 @@ class RoundHospital:
         fields = {"max_run_count": tasks.MAX_BATCH_COUNT, "segment_count": segment_count} | fields
         account = self.accounts[evidence.choose_account_name(patient_seconds)]
         limits = tasks.PlanLimits(patient_seconds, **fields)
-        return Statistic(limits, account, ScanCost.create_prior(segment_count))
+        terms, totals = evidence.derive_statistic_terms(account.terms), self.stored_evidence[""]
+        own_account = evidence.EvidenceAccount(terms, lambda: self.day_count, totals.append)
+        return Statistic(limits, account, own_account, ScanCost.create_prior(segment_count))
 
     def submit_run(
         self,

@@ -26,20 +26,22 @@ CASES = {
 TOLERANCE = 0.04
 
 
-def measure_excess_accuracy(case, strategy):
-    """Return by how much the best test beats a Gaussian one with the charged evidence."""
+def measure_accuracy(case, strategy):
+    """Return the best test's accuracy, and by how much it beats a Gaussian one with the charges."""
     targets = [run_series("rounds", case, strategy, [n], bool(n % 2))[0] for n in range(8)]
     accounts = [account for target in targets for account in target.hospital.accounts.values()]
     assert all(item.spent_evidence < item.terms.yearly_evidence for item in accounts)
     charged_evidence = sum(item.spent_evidence for item in accounts) / len(targets)
     accuracy = compute_accuracy([[target.log_ratio] for target in targets])
-    return accuracy - statistics.NormalDist().cdf(math.sqrt(charged_evidence) / 2)
+    return accuracy, accuracy - statistics.NormalDist().cdf(math.sqrt(charged_evidence) / 2)
 
 
 @pytest.mark.parametrize("strategy", STRATEGIES)
 @pytest.mark.parametrize("case", CASES)
 def test_best_distinguisher_learns_no_more_than_was_charged(case, strategy):
-    assert measure_excess_accuracy(CASES[case], strategy) < TOLERANCE
+    accuracy, excess = measure_accuracy(CASES[case], strategy)
+    # The first is the bound of test_answer_time for one statistic.
+    assert accuracy < 0.61 and excess < TOLERANCE
 
 
 def test_attack_exposes_a_sensitivity_that_is_four_times_too_low():
@@ -47,7 +49,7 @@ def test_attack_exposes_a_sensitivity_that_is_four_times_too_low():
         return get_patient_seconds(request) / 4
 
     with inject_bug(Injection(layout.ScanRequest, "get_patient_seconds", divide_seconds)):
-        assert measure_excess_accuracy(LIGHT_CASE, "tuned") > TOLERANCE
+        assert measure_accuracy(LIGHT_CASE, "tuned")[1] > TOLERANCE
 
 
 def keep_finished_scans(draw_result, call, elapsed_seconds, outcomes, generator):

@@ -187,7 +187,7 @@ class Rounds(Target):
         self.hospital = hospital = RoundHospital(seed, worker_count, has_patient)
         hospital.day_count = spent_evidence.get("day_count", 0.0)
         for name in evidence.ACCOUNT_TERMS:
-            hospital.load_account(name, spent_evidence.get(name, 0.0), daily_run_count=1)
+            hospital.load_account(name, spent_evidence.get(name, 0.0), deposit_count=20)
         hospital.slowdowns = case.map_slowdowns(hospital.workers)
         hospital.draw_result = self._draw_result
         self.draws, self.log_ratio, self._replayed_draws = {}, 0.0, replayed_draws
@@ -237,7 +237,10 @@ class Rounds(Target):
         request = ScanRequest(batch, indexes, max(len(indexes) // copy_count, 1))
         planned = build_round([request], replica, 0.0, replica.slowdown)
         [scan], scale = planned.call.scans, planned.call.noise_scale
-        count, margin_seconds = len(scan.worker_indexes), planned.stake.margin_scale_count * scale
+        count, margin_seconds = (
+            len(scan.worker_indexes),
+            planned.stakes[statistic.account].margin_scale_count * scale,
+        )
         seconds = max(planned.call.thresholds[0], 3 * scale) - OVERHEAD_SECONDS
         values = seconds, scale, margin_seconds, scan.task.max_cpu_seconds, planned.hedge_time
         return Thresholds(*(count * value for value in values), 1 / count)

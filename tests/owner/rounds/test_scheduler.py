@@ -66,15 +66,16 @@ def test_random_traffic_ends_and_every_round_has_noise_for_its_layout(seed):
     parameters = {work.task.runs[0]: work.parameters for work in works}
     for started in hospital.rounds:
         shifts, spent_evidence = collections.Counter(), 0.0
+        account, stake = next(iter(started.stakes.items()))
         for batch, scan in zip(started.batches, started.call.scans, strict=True):
             assert len(scan.task.runs) <= batch.statistic.limits.max_run_count
-            assert batch.statistic.account is started.account
+            assert batch.statistic.account is account
             count = len({parameters[run] for run in scan.task.runs})
             shift = count * batch.statistic.limits.patient_seconds
             shifts.update(dict.fromkeys(scan.worker_indexes, shift))
             spent_evidence += invert_noise_scale(shift, scan.cpu_noise_scale)
         spent_evidence += invert_noise_scale(max(shifts.values()), started.call.noise_scale)
-        assert spent_evidence <= started.stake.evidence * (1 + 1e-9)
+        assert spent_evidence <= stake.evidence * (1 + 1e-9)
         pairs = zip(started.batches, started.call.scans, strict=True)
         uses = [(batch.statistic, index) for batch, scan in pairs for index in scan.worker_indexes]
         assert len(uses) == len(set(uses))
@@ -267,3 +268,14 @@ def test_fiftieth_burst_is_as_fast_as_the_first(slowdown):
     simulation = YearSimulation("rounds", SIZES["small"], LIGHT_SECONDS, slowdown=slowdown)
     waits = [get_p99(simulation.run_burst()) for _ in range(55)]
     assert statistics.median(waits[-10:]) < 1.2 * statistics.median(waits[:10])
+
+
+def test_one_statistic_cannot_spend_more_than_its_own_limit():
+    hospital = RoundHospital(replica_names="a")
+    hospital.load_account("rounds/ordinary", 0.0, deposit_count=20)
+    statistic = hospital.create_statistic(LIGHT_SECONDS)
+    for day_count in range(366):
+        hospital.day_count = day_count
+        for seconds in (0.001, 0.2) * 3:
+            assert measure_wait(hospital, statistic, seconds) < 1
+    assert 0.1 < statistic.account.spent_evidence == statistic.own_account.spent_evidence < 0.126

@@ -3,6 +3,7 @@
 import asyncio
 import calendar
 import functools
+import weakref
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
@@ -15,6 +16,7 @@ from riverbend.owner.compute.padding.evidence import MAX_POOL_EVIDENCE
 from riverbend.owner.compute.rounds import evidence
 from riverbend.owner.compute.rounds.calls import RoundResult
 from riverbend.owner.compute.rounds.costs import ScanCost
+from riverbend.owner.compute.rounds.evidence import EvidenceAccount
 from riverbend.owner.compute.rounds.gate import RoundGate
 from riverbend.owner.compute.rounds.queue import Round, Statistic
 from riverbend.owner.compute.rounds.scheduler import RoundScheduler
@@ -35,8 +37,8 @@ class RoundDispatcher(Dispatcher[Statistic]):
     def __post_init__(self) -> None:
         super().__post_init__()
         self._scheduler = RoundScheduler()
-        # By year, dataset and name.
-        self._accounts: dict[tuple[int, str, str], evidence.EvidenceAccount] = {}
+        # By year, dataset and name. An account lasts as long as a statistic that uses it.
+        self._accounts = weakref.WeakValueDictionary[tuple[int, str, str], EvidenceAccount]()
 
     def set_workers(
         self, workers: Mapping[WorkerId, frozenset[str]], memory_shares: Mapping[str, Sequence[int]]
@@ -48,30 +50,46 @@ class RoundDispatcher(Dispatcher[Statistic]):
     def create_statistic(self, key: StatisticKey, limits: tasks.PlanLimits) -> Statistic:
         """See Dispatcher."""
         name = evidence.choose_account_name(limits.patient_seconds)
-        if (account_key := (key.year, key.dataset, name)) not in self._accounts:
-            self._accounts[account_key] = self._read_account(*account_key)
+        terms, digest = evidence.ACCOUNT_TERMS[name], key.code_digest.hex()
+        pool_names = [f"{pool}/" for pool in MAX_POOL_EVIDENCE]
+        account = self._get_account(key, name, terms, pool_names, sum(MAX_POOL_EVIDENCE.values()))
+        terms = evidence.derive_statistic_terms(terms)
+        own_account = self._get_account(
+            key, f"rounds/{digest}", terms, [digest], terms.yearly_evidence
+        )
         byte_count = limits.segment_count * count_load_bytes(limits.array_groups.values())
         return Statistic(
             limits,
-            self._accounts[account_key],
+            account,
+            own_account,
             ScanCost.create_prior(limits.segment_count),
             byte_count * LOAD_SECONDS_PER_BYTE,
             # A replaced snapshot gets no placement, so its rounds load one segment each.
             min_part_count=max(limits.segment_count, 1),
         )
 
-    def _read_account(self, year: int, dataset: str, name: str) -> evidence.EvidenceAccount:
+    def _get_account(
+        self,
+        key: StatisticKey,
+        name: str,
+        terms: evidence.AccountTerms,
+        padding_names: list[str],
+        max_padding_evidence: float,
+    ) -> EvidenceAccount:
+        """Its limit lacks the share of max_padding_evidence that padding_names have spent."""
+        year, dataset = key.year, key.dataset
+        if account := self._accounts.get((year, dataset, name)):
+            return account
+        read_evidence = functools.partial(self._read_evidence, year, dataset)
+        share = 1 - sum(map(read_evidence, padding_names)) / max_padding_evidence
         start_time = calendar.timegm((year, 1, 1, 0, 0, 0))
-        # What padding has spent in this year is missing from the rounds' limits.
-        pools = (self._read_evidence(year, dataset, f"{pool}/") for pool in MAX_POOL_EVIDENCE)
-        terms = evidence.ACCOUNT_TERMS[name]
-        share = 1 - sum(pools) / sum(MAX_POOL_EVIDENCE.values())
-        return evidence.EvidenceAccount(
-            terms._replace(yearly_evidence=terms.yearly_evidence * share),
+        account = self._accounts[year, dataset, name] = EvidenceAccount(
+            terms._replace(yearly_evidence=terms.yearly_evidence * max(share, 1e-9)),
             lambda: (get_unix_milliseconds() / 1000 - start_time) / _DAY_SECONDS,
             functools.partial(self._store_evidence, year, dataset, name),
-            self._read_evidence(year, dataset, name),
+            read_evidence(name),
         )
+        return account
 
     def clear_accounts(self) -> None:
         """See Dispatcher."""

@@ -19,6 +19,8 @@ from riverbend.owner.compute.rounds.noise import (
     compute_level_evidence,
 )
 
+# The yearly limit for a patient who affects only one statistic.
+MAX_STATISTIC_EVIDENCE = 0.126
 _YEAR_DAY_COUNT = 366
 # Deposits and savings are constant while the balance exceeds this share of the initial one.
 _USABLE_SHARE = 2 / 3
@@ -45,8 +47,8 @@ class AccountTerms(NamedTuple):
     yearly_evidence: float
     # The share of that which has accrued when the year starts.
     initial_share: float
-    # The daily load whose deposits equal the accrual. Under a higher one, they can shrink to it.
-    daily_run_count: float
+    # The number of deposits that the usable balance pays for.
+    deposit_count: float
     # The limit of the savings, as a share of the usable balance.
     savings_share: float
     # A lone run of a plan with this patient_seconds stakes _MAX_STAKED_SHARE.
@@ -56,11 +58,12 @@ class AccountTerms(NamedTuple):
     stores_stakes: bool = True
 
 
-# The yearly limits add up to (4.4, 1e-5)-DP. With the last, sorted pairs fit the default deadline.
+# The yearly limits add up to (4.4, 1e-5)-DP. The first account accrues the deposits of 2,000 runs
+# a day, and under a higher load they can shrink. The last lets sorted pairs meet a 30 s deadline.
 ACCOUNT_TERMS = {
-    "rounds/ordinary": AccountTerms(128e-6, 0.55, 30 / 396, 2000, 1 / 4, 128e-6, 11),
-    "rounds/wide": AccountTerms(0.012, 0.17, 30 / 396, 1000, 1, 0.002, 11),
-    "rounds/widest": AccountTerms(math.inf, 0.13, 3 / 4, 100, 1, 0.2, 8.5, stores_stakes=False),
+    "rounds/ordinary": AccountTerms(128e-6, 0.55, 30 / 396, 40_000, 1 / 4, 128e-6, 11),
+    "rounds/wide": AccountTerms(0.012, 0.17, 30 / 396, 20_000, 1, 0.002, 11),
+    "rounds/widest": AccountTerms(math.inf, 0.13, 3 / 4, 70_000, 1, 0.2, 8.5, False),
 }
 
 
@@ -68,6 +71,14 @@ def choose_account_name(patient_seconds: float) -> str:
     """Return the account of a plan."""
     items = ACCOUNT_TERMS.items()
     return next(name for name, terms in items if patient_seconds <= terms.max_patient_seconds)
+
+
+def derive_statistic_terms(terms: AccountTerms) -> AccountTerms:
+    """Return the terms of one statistic's own account, which starts with the stakes of terms."""
+    initial_share = min(terms.initial_share * terms.yearly_evidence / MAX_STATISTIC_EVIDENCE, 3 / 4)
+    return terms._replace(
+        yearly_evidence=MAX_STATISTIC_EVIDENCE, initial_share=initial_share, stores_stakes=False
+    )
 
 
 class Stake(NamedTuple):
@@ -79,6 +90,10 @@ class Stake(NamedTuple):
     # By how many noise scales its padded duration exceeds its estimate, or 0 if it has none.
     margin_scale_count: float = 0.0
     level_count: int = 1
+
+    def scale(self, factor: float) -> "Stake":
+        """Return a share of it."""
+        return self._replace(evidence=self.evidence * factor, deposit=self.deposit * factor)
 
 
 class EvidenceAccount:
@@ -111,14 +126,13 @@ class EvidenceAccount:
         """
         terms = self.terms
         limit = min(_MAX_STAKED_SHARE * self._get_unspent_evidence(), MAX_DRAW_EVIDENCE)
-        horizon_count = terms.daily_run_count * _USABLE_SHARE * _YEAR_DAY_COUNT
-        horizon_count *= terms.initial_share / (1 - terms.initial_share)
-        deposit = min(self._get_usable_balance() * run_count / (horizon_count + run_count), limit)
+        share = run_count / (terms.deposit_count + run_count)
+        deposit = min(share * self._get_usable_balance(), limit)
         if max_evidence < _MIN_PADDED_DEPOSIT_COUNT * deposit:
             return Stake(deposit, deposit)
         # The sum of all margins is least if stakes are proportional to patient_seconds**(2/3).
         share = min(run_count * math.pow(patient_seconds / terms.unit_patient_seconds, 2 / 3), 1)
-        evidence = deposit + _MAX_STAKED_SHARE * share * self._savings
+        evidence = deposit + _MAX_STAKED_SHARE * share * max(self._savings, 0)
         evidence = min(evidence, max_evidence, limit)
         if is_measuring:
             return Stake(min(evidence, _MEASURING_DEPOSIT_COUNT * deposit), deposit)

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from riverbend.owner.compute.jobs import WorkerId
 from riverbend.owner.compute.rounds.calls import MAX_LEVEL_COUNT, ExecuteRound, Scan
 from riverbend.owner.compute.rounds.costs import weigh_runs
-from riverbend.owner.compute.rounds.evidence import Stake
+from riverbend.owner.compute.rounds.evidence import EvidenceAccount, Stake
 from riverbend.owner.compute.rounds.noise import LEVEL_FACTOR, MEAN_SCALE_COUNT, compute_noise_scale
 from riverbend.owner.compute.rounds.queue import Batch, Replica, Round, Statistic
 from riverbend.owner.compute.tasks import ComputePartials
@@ -71,7 +71,7 @@ class Quote(NamedTuple):
 
 
 def quote_round(
-    statistic: Statistic,
+    statistics: Sequence[Statistic],
     run_count: int,
     sensitivity_seconds: float,
     load_seconds: float,
@@ -85,8 +85,9 @@ def quote_round(
     )
     max_evidence = (sensitivity_seconds / min_scale) ** 2
     load_seconds += wait_seconds
-    fields = statistic.limits.patient_seconds, max_evidence, is_measuring
-    stake = statistic.account.quote_stake(run_count, *fields)
+    fields = run_count, statistics[0].limits.patient_seconds, max_evidence, is_measuring
+    accounts = statistics[0].account, *(item.own_account for item in statistics)
+    stake = min(account.quote_stake(*fields) for account in accounts)
     cpu_evidence = stake.evidence * (_MEASURING_CPU_SHARE if is_measuring else _CPU_SHARE)
     scale = compute_noise_scale(sensitivity_seconds, stake.evidence - cpu_evidence)
     margin_seconds = stake.margin_scale_count * scale
@@ -189,7 +190,7 @@ def _choose_assignment(
     worker_count = max(len(item.worker_indexes) for item in requests)
     mean_seconds = sum(durations) / worker_count
     shift = max(item.get_patient_seconds() for item in requests)
-    quote = quote_round(requests[0].batch.statistic, run_count, shift, PART_OVERHEAD_SECONDS)
+    quote = quote_round([requests[0].batch.statistic], run_count, shift, PART_OVERHEAD_SECONDS)
     delay_ratio = quote.expected_seconds / shift
     # On contended cores, each further part may wait for a core and so delay the round.
     min_seconds = max(2 * _MIN_PART_SECONDS * slowdown, mean_seconds / 3)
@@ -229,9 +230,9 @@ def build_round(
     streamed = [item for item in statistics if item.min_part_count > 1]
     other_seconds = max((s.load_seconds / s.limits.segment_count for s in streamed), default=0.0)
     fields = run_count, sensitivity_seconds, load_seconds + other_seconds, replica.slowdown
-    quote = quote_round(statistics[0], *fields)
+    quote = quote_round(statistics, *fields)
     if any(item.cost.needs_measurement() for item in statistics):
-        measuring = quote_round(statistics[0], *fields, is_measuring=True)
+        measuring = quote_round(statistics, *fields, is_measuring=True)
         # A lower estimate could save at most load_seconds.
         if MEAN_SCALE_COUNT * measuring.noise_scale < _MAX_MEASURING_DELAY_FACTOR * load_seconds:
             quote = measuring
@@ -259,7 +260,7 @@ def build_round(
         replica,
         ExecuteRound(scans, quote.noise_scale, quote.list_thresholds()),
         [item.batch for item in requests],
-        quote.stake,
+        _divide_stake(requests, quote.stake, sensitivity_seconds),
         {index for indexes in assigned for index in indexes},
         now,
         load_seconds,
@@ -267,6 +268,19 @@ def build_round(
         is_predictable and not streamed,
         now + hedge_seconds + _PLANNING_SECONDS * (not is_known),
     )
+
+
+def _divide_stake(
+    requests: Sequence[ScanRequest], stake: Stake, sensitivity_seconds: float
+) -> dict[EvidenceAccount, Stake]:
+    """Return the dataset's stake, and each statistic's: that for a patient whom only it selects."""
+    shifts: dict[EvidenceAccount, float] = {}
+    for request in requests:
+        account = request.batch.statistic.own_account
+        shifts[account] = max(shifts.get(account, 0.0), request.get_patient_seconds())
+    # Of all the round's draws, she moves her own scan's CPU time by the largest share of its bound.
+    stakes = {a: stake.scale((2 * s / (s + sensitivity_seconds)) ** 2) for a, s in shifts.items()}
+    return {requests[0].batch.statistic.account: stake} | stakes
 
 
 def _build_task(

@@ -23,7 +23,9 @@ class Statistic:
     """What the scheduler knows of one statistic. All of it is public or noised."""
 
     limits: tasks.PlanLimits
+    # That of the dataset's plans with a similar patient_seconds, and that of its code alone.
     account: EvidenceAccount
+    own_account: EvidenceAccount
     cost: ScanCost
     # The padded time of loading all its arrays.
     load_seconds: float = 0.0
@@ -93,7 +95,8 @@ class Round:
     call: ExecuteRound
     # The batch of each of call.scans.
     batches: list[Batch]
-    stake: Stake
+    # By account, with that of the dataset first.
+    stakes: dict[EvidenceAccount, Stake]
     worker_indexes: set[int]
     start_time: float
     # The estimated CPU time of its busiest worker, and the expected time until its reply.
@@ -103,11 +106,6 @@ class Round:
     is_predictable: bool
     # When its parts are queued again, or math.inf once they have been.
     hedge_time: float
-
-    @property
-    def account(self) -> EvidenceAccount:
-        """The account of all its statistics."""
-        return self.batches[0].statistic.account
 
     def list_works(self) -> list[Work]:
         """Return its runs."""

@@ -111,7 +111,8 @@ class RoundScheduler:
         """Take a round's RoundResult or error. UnavailableError means that it was lost."""
         self.queue.now, ended.replica.round, call = now, None, ended.call
         level = outcome.overrun_level if isinstance(outcome, RoundResult) else 0
-        ended.account.close_stake(ended.stake, level)
+        for account, stake in ended.stakes.items():
+            account.close_stake(stake, level)
         if not isinstance(outcome, RoundResult):
             assert isinstance(outcome, RiverbendError)
             for batch, scan in zip(ended.batches, call.scans, strict=True):
@@ -197,7 +198,8 @@ class RoundScheduler:
             selector = RoundSelector(queue, replica, -(-len(queue.batches) // (len(idle) - index)))
             if queue.batches and (requests := selector.select_requests(may_take_wide_plan)):
                 replica.round = new = build_round(requests, replica, queue.now, min_slowdown)
-                new.account.open_stake(new.stake)
+                for account, stake in new.stakes.items():
+                    account.open_stake(stake)
                 for batch in new.batches:
                     if not batch.pending_parts:
                         del queue.batches[batch]

@@ -27,7 +27,7 @@ _PLACEMENT_SECONDS = 1.0
 def estimate_delay_seconds(statistic: Statistic) -> float:
     """Return the expected time of a round of one run whose scan takes no time."""
     patient_seconds = statistic.limits.patient_seconds
-    return quote_round(statistic, 1, patient_seconds, PART_OVERHEAD_SECONDS).expected_seconds
+    return quote_round([statistic], 1, patient_seconds, PART_OVERHEAD_SECONDS).expected_seconds
 
 
 def check_deadline(work: Work, statistic: Statistic, now: float, worker_count: int) -> None:
@@ -146,7 +146,7 @@ class RoundSelector:
             patient_seconds / run_count * math.ceil(run_count / self._worker_count)
         )
         load_seconds = cpu_seconds / self._worker_count
-        quote = quote_round(first.batch.statistic, run_count, sensitivity_seconds, load_seconds)
+        quote = quote_round([first.batch.statistic], run_count, sensitivity_seconds, load_seconds)
         seconds = quote.expected_seconds
         if batch.failures.has_slow_compilation():
             seconds += batch.failures.compilation_seconds
