@@ -20,6 +20,7 @@ from riverbend.model.schema import load_schema
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.arrays import cache
 from riverbend.owner.compute.arrays.load_padding import LoadPadding
+from riverbend.owner.compute.arrays.selection_file import write_selections
 from riverbend.owner.compute.arrays.worker_chunks import WorkerChunks
 from riverbend.owner.compute.plan_cache import select_plan_groups
 from riverbend.owner.snapshots import SnapshotStore
@@ -260,3 +261,30 @@ def test_one_job_loads_as_many_segments_at_once_as_the_node_has_workers(tmp_path
     replica, barrier = Replica(tmp_path), threading.Barrier(2)
     monkeypatch.setattr(SnapshotStore, "load_chunks", load_in_pairs)
     assert len(asyncio.run(replica.load_part(replica.create_cache(2**40), AGE))) == 4 * len(AGE)
+
+
+@pytest.mark.usefixtures("skip_padding")
+@pytest.mark.parametrize("damage", [None, "truncated", "segment", "group"])
+def test_a_restarted_node_loads_its_last_selection_without_a_leader(tmp_path, damage):
+    async def select_arrays():
+        replica.create_cache(2**40).select_arrays(tasks.SelectArrays(selections), 2)
+
+    async def restart_node():
+        arrays = replica.create_cache(2**40)
+        await replica.store.verify_installed_snapshots()
+        await arrays._preloading
+        assert not arrays.get_capacity().has_selection
+        task = tasks.MapArrays(replica.snapshot.id, [0, 1, 2, 3], tuple(range(40)))
+        return {key[1:] for key in arrays.request_chunks(task)}
+
+    replica = Replica(tmp_path)
+    selection = tasks.ArraySelection(tuple(AGE), [2], [1])
+    selections = {replica.snapshot.id: selection, "0" * 64: selection}
+    asyncio.run(select_arrays())
+    if damage == "truncated":
+        os.truncate(replica.config.verification_directory / "selections", 50)
+    elif damage:
+        changes = {"other_segments": [4]} if damage == "segment" else {"array_groups": (999,)}
+        selections = {replica.snapshot.id: selection._replace(**changes)}
+        write_selections(replica.config.verification_directory, selections)
+    assert asyncio.run(restart_node()) == {(i, n) for i in (1, 2) for n in AGE if not damage}

@@ -101,6 +101,8 @@ class SnapshotStore:
     def __init__(self, config: NodeConfig) -> None:
         # Gets the id of a snapshot that has been deleted.
         self.on_removal: Callable[[str], None] = lambda _: None
+        # Called when verify_installed_snapshots has finished.
+        self.on_start: Callable[[], None] = lambda: None
         # Awaited once if a chunk lacks space, before its second attempt.
         self.on_full_disk: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
         # The snapshots for whose last fetch the disk had too little space.
@@ -176,6 +178,7 @@ class SnapshotStore:
         for snapshot_id in sorted(self.list_stored_ids(), key=self._read_mtime, reverse=True):
             with contextlib.suppress(UnavailableError):
                 await self.install_snapshot(snapshot_id)
+        self.on_start()
 
     def _read_mtime(self, snapshot_id: str) -> float:
         try:

@@ -20,6 +20,9 @@ _libc.mmap.argtypes = *_RANGE_TYPES, ctypes.c_int, ctypes.c_int, ctypes.c_int, c
 _libc.mmap.restype = ctypes.c_ssize_t
 _libc.munmap.argtypes = _RANGE_TYPES
 _libc.madvise.argtypes = *_RANGE_TYPES, ctypes.c_int
+# This keeps the interpreter lock. Beside a busy event loop, getting it back takes up to 5 ms.
+_pwrite = ctypes.PyDLL(None).pwrite
+_pwrite.argtypes = ctypes.c_int, ctypes.c_char_p, ctypes.c_size_t, ctypes.c_long
 
 
 def allocate_huge_pages(descriptor: int, size: int) -> None:
@@ -34,7 +37,7 @@ def allocate_huge_pages(descriptor: int, size: int) -> None:
     os.ftruncate(descriptor, size)
     # A range collapses only if it has a page. Collapsing it when full would copy every byte again.
     for offset in range(0, size, HUGE_PAGE_BYTES):
-        os.pwrite(descriptor, b"\0", offset)
+        _pwrite(descriptor, b"\0", 1, offset)
     address = _map_aligned(descriptor, size, 0)
     # After a failure, the remaining ranges get small pages.
     _libc.madvise(address, size, _MADV_COLLAPSE)

@@ -16,6 +16,7 @@ from typing import NoReturn
 
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.arrays.load_padding import LoadPadding, create_mapping_padding
+from riverbend.owner.compute.arrays.selection_file import read_selections, write_selections
 from riverbend.owner.compute.memory_shares import choose_data_bytes, limit_data_bytes
 from riverbend.owner.compute.tasks import ChunkKey
 from riverbend.owner.snapshots import SnapshotStore
@@ -80,15 +81,19 @@ class ArrayCache:
         # The jobs that have read each tuple of groups, by CacheId.
         self._use_counts = collections.Counter[tuple[str, tuple[int, ...]]]()
         self._selections: Mapping[str, tasks.ArraySelection] = {}
+        self._selection_directory = config.verification_directory
+        self._has_leader_selected = False
         self._preloading: asyncio.Task[None] | None = None
+        self._thread_count = config.worker_count or count_cores()
         # A load holds this for its padded time.
-        self._load_semaphore = asyncio.Semaphore(config.worker_count or count_cores())
+        self._load_semaphore = asyncio.Semaphore(self._thread_count)
         self._load_tasks: set[asyncio.Task[None]] = set()
         self._has_chunks = asyncio.Event()
+        snapshots.on_start = self._restore_selections
 
     def get_capacity(self) -> tasks.ArrayCapacity:
         """Return what the leader needs to know to place segments."""
-        return tasks.ArrayCapacity(self._max_bytes, self._max_count, bool(self._selections))
+        return tasks.ArrayCapacity(self._max_bytes, self._max_count, self._has_leader_selected)
 
     def get_selected_groups(self, cache_id: str) -> dict[int, ArrayGroup]:
         """Return the groups of a snapshot that the last leader selected, by number."""
@@ -149,15 +154,37 @@ class ArrayCache:
             sizes = self._memory_bytes, self.measure_available_bytes(), worker_count
             max_bytes = min(limit_data_bytes(*sizes, call.plan_sizes), self._configured_bytes)
             self._max_bytes, self._plan_sizes = int(max_bytes), call.plan_sizes
+        self._has_leader_selected = True
+        if has_changed:
+            arguments = self._selection_directory, call.selections
+            asyncio.get_running_loop().run_in_executor(None, write_selections, *arguments)
         if has_changed or not self._preloading:
             self._selections = call.selections
             if self._preloading:
                 self._preloading.cancel()
-            self._preloading = asyncio.create_task(self._preload_chunks(worker_count))
+            self._preloading = asyncio.create_task(self._preload_chunks())
         if is_done := self._preloading.done():
             # The next call restores what has been evicted by then.
             self._preloading = None
         return is_done
+
+    def _restore_selections(self) -> None:
+        """Load what the previous process held, while the group starts and elects a leader."""
+        if not self._has_leader_selected:
+            self._selections = {
+                cache_id: selection
+                for cache_id, selection in read_selections(self._selection_directory).items()
+                if self._is_valid(cache_id, selection)
+            }
+            self._preloading = asyncio.create_task(self._preload_chunks())
+
+    def _is_valid(self, cache_id: str, selection: tasks.ArraySelection) -> bool:
+        if not self._snapshots.has_snapshot(snapshot_id := tasks.get_snapshot_id(cache_id)):
+            return False
+        manifest = self._snapshots.get_manifest(snapshot_id)
+        last_index = max((*selection.preferred_segments, *selection.other_segments), default=0)
+        has_groups = max(selection.array_groups) < len(list_chunk_groups(manifest.schema))
+        return has_groups and last_index < len(manifest.segments)
 
     def discard_snapshot(self, id_prefix: str) -> None:
         """Evict the chunks of a deleted snapshot's id, or of a replaced import's CacheId."""
@@ -189,7 +216,7 @@ class ArrayCache:
             if self.is_cached(key, load):
                 self._evict_chunk(key)
 
-    async def _preload_chunks(self, thread_count: int) -> None:
+    async def _preload_chunks(self) -> None:
         async def preload_segments(segments: Iterator[list[ChunkKey]], may_evict: bool) -> None:
             for keys in segments:
                 if self._snapshots.has_snapshot(tasks.get_snapshot_id(keys[0][0])):
@@ -210,7 +237,7 @@ class ArrayCache:
                 for cache_id, item in self._selections.items()
                 for index in (item.preferred_segments if is_preferred else item.other_segments)
             )
-            lanes = (preload_segments(segments, is_preferred) for _ in range(thread_count))
+            lanes = (preload_segments(segments, is_preferred) for _ in range(self._thread_count))
             await asyncio.gather(*lanes)
 
     async def _shrink_to_capacity(self) -> None:
