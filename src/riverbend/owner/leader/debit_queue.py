@@ -1,7 +1,7 @@
 """Commits holds and the hub's verdicts, one log entry at a time.
 
-Whatever arrives during a commit, or while no report can be sent, forms the next entry. So a lone
-run never waits, and batches grow with the load.
+Whatever arrives during a commit, shortly after one, or while no report can be sent, forms the next
+entry. So a lone run's first hold never waits, and batches grow with the load.
 """
 
 import asyncio
@@ -32,6 +32,9 @@ from riverbend.system.tracing import record_step
 # for the first duration, or for the second while runs are being computed.
 _IDLE_DELAY_SECONDS, _BUSY_DELAY_SECONDS = 0.12, 0.3
 _MAX_BATCH_BYTES = 2**20
+# Each batch of holds costs a sync on every replica and a report. The next one waits for this share
+# of a report's duration, which its receipt needs anyway. See journal/hospital-batches.md.
+_BATCH_INTERVAL_SHARE, _MAX_BATCH_INTERVAL_SECONDS = 0.25, 0.01
 # A hold also waits for its receipt, and for the envelopes before it.
 _LATENESS_FACTOR = 2.5
 # In a window of 0 a hold takes a whole cycle, however few its bytes. A backlog yields this much per
@@ -81,7 +84,7 @@ class DebitQueue:
         # The result of _sum_held_charges, if the current batch has needed it.
         self._held_charges: collections.Counter[str] | None = None
         self._receipted_position = self._last_refused_position = 0
-        self._settlement_time = math.inf
+        self._settlement_time, self._next_batch_time = math.inf, -math.inf
         self._get_time = asyncio.get_running_loop().time
         self.window = EscrowWindow(state)
         self._is_due = asyncio.Event()
@@ -200,6 +203,9 @@ class DebitQueue:
         """Commit what is due, until cancelled."""
         while await self._is_due.wait():
             self._is_due.clear()
+            if self._get_time() + TIMER_RESOLUTION_SECONDS < self._next_batch_time:
+                self._timer.schedule_at(self._next_batch_time)
+                continue
             self._timer.cancel()
             holds, early_holds = [], []
             if self._has_holds() and self.can_report():
@@ -211,6 +217,9 @@ class DebitQueue:
             if holds or early_holds or is_settlement_due:
                 self._propose_deferred_commands()
                 started_at = self._get_time()
+                if holds or early_holds:
+                    seconds = _BATCH_INTERVAL_SHARE * self.estimator.report_seconds
+                    self._next_batch_time = started_at + min(seconds, _MAX_BATCH_INTERVAL_SECONDS)
                 await self._commit_batch(self._take_verdicts(), holds, early_holds)
                 self._commit_seconds = self._get_time() - started_at
                 self.resume_work()

@@ -165,8 +165,9 @@ class RunServer:
             result = self._state.release.find_prohibition(terms) or YEAR_NOT_OPEN
         # Until now, the run's id may have had the debit of another question.
         if result == release.HELD:
-            self._link.expiry_times[terms.run_id] = offer.expiry_time
-            self._queue.needs_report.set()
+            if self._link.expiry_times.get(terms.run_id) != offer.expiry_time:
+                self._link.expiry_times[terms.run_id] = offer.expiry_time
+                self._queue.needs_report.set()
         elif self._state.debits.find_early_debit(terms.run_id):
             # An early debit that gets no partial must not fill the escrow window.
             self._link.expiry_times.pop(terms.run_id, None)
