@@ -150,6 +150,11 @@ def add_traffic_options(parser: argparse.ArgumentParser) -> None:
         help="submit this many times --runs; refused runs are then reported separately",
     )
     parser.add_argument(
+        "--keep-connections",
+        action="store_true",
+        help="connect each researcher before the burst, as a console or notebook is",
+    )
+    parser.add_argument(
         "--load-processes", type=parse_count, default=max(2, len(os.sched_getaffinity(0)) // 2)
     )
 

@@ -71,7 +71,8 @@ def run_bursts(
     has_sessions = arguments.preset == large_results.PRESET
     generator_type = large_results.SessionGenerator if has_sessions else LoadGenerator
     profile_directory = cluster.directory / "profiles"
-    with generator_type(profile_directory, arguments.load_processes, has_sessions) as generator:
+    is_shared = has_sessions or arguments.keep_connections
+    with generator_type(profile_directory, arguments.load_processes, is_shared) as generator:
         requests = load_examples(
             arguments.statistics, cluster.settings.schema.name, arguments.request_directory
         )
