@@ -11,7 +11,7 @@ p is a plan's `patient_seconds`, and a batch has k distinct runs.
 
 - **A1, the cost model.** A patient changes the time of any one part of a batch, and the sum over any consecutive parts, by at most k × p. That has to hold while the node's other workers scan too.
   It does not matter which part she is in, or whether she moves other patients between parts.
-- **A2, shared caches.** A scan slows another only while both run. So if she prolongs some workers' scans by at most s, she prolongs no other worker's by more than s.
+- **A2, shared caches.** A scan slows another only while both run. So if her own time on each worker is at most s under full load, she prolongs no worker by more than s.
 - **A3, stalls.** Stalls and speeds do not depend on her, and the observer cannot place one to within her shift.
 - **A4, isolation.** A round affects neither later rounds nor the node's other messages, except through its reply.
 

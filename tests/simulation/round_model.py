@@ -86,7 +86,7 @@ class RoundHospital:
         work = Work(task, researcher, self.now, self.now + timeout_seconds, SNAPSHOT_ID)
         work.parameters = options.get("parameters", b"%d" % run.number)
         self.scheduler.add_work(work, statistic)
-        self._schedule(work.deadline, setattr, work, "has_ended", True)
+        self._schedule(work.deadline, self.scheduler.cancel_work, work)
         return work
 
     def submit_planning(self, seconds, researcher="rika"):

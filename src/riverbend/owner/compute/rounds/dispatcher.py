@@ -103,7 +103,7 @@ class RoundDispatcher(Dispatcher[Statistic]):
 
     def cancel_work(self, work: Work) -> None:
         """See Dispatcher."""
-        work.has_ended = True
+        self._scheduler.cancel_work(work)
         self._timer.schedule_soon()
 
     def get_queue_age_seconds(self) -> float:

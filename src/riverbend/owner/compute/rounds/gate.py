@@ -17,7 +17,7 @@ from riverbend.owner.compute.supervisor import WorkerSupervisor
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import decode
 from riverbend.system.errors import RiverbendError, UnavailableError
-from riverbend.system.futures import discard_outcome
+from riverbend.system.futures import call_in_daemon_thread, discard_outcome
 from riverbend.system.tracing import Step, record_step
 from riverbend.transport.rpc import encode_error
 
@@ -25,6 +25,8 @@ from riverbend.transport.rpc import encode_error
 _CPU_TIMER_SLACK_SECONDS = 0.02
 # A round's workers are checked at this interval, and a stopped one is replaced.
 _STOP_CHECK_SECONDS = 0.1
+# A thread sleeps for this last part of a round.
+_THREAD_SLEEP_SECONDS = 0.05
 
 # A worker's reply or error.
 PartOutcome = tasks.Computed | RiverbendError
@@ -69,7 +71,8 @@ async def sleep_until(end_time: float) -> None:
     The event loop would sleep whole milliseconds from its last event, which is the last worker's
     reply. The time of its wakeup would then show the fraction of a millisecond of that reply.
     """
-    await asyncio.to_thread(lambda: time.sleep(max(end_time - time.monotonic(), 0)))
+    await asyncio.sleep(end_time - time.monotonic() - _THREAD_SLEEP_SECONDS)
+    await call_in_daemon_thread(lambda: time.sleep(max(end_time - time.monotonic(), 0)))
 
 
 class RoundGate:

@@ -1,4 +1,4 @@
-"""Assigns a round's parts to workers, and sets its noise.
+"""Assigns a round's parts to workers, and builds its call.
 
 The assignment is fixed before the round starts. A patient changes each part's time by at most its
 runs' patient_seconds, so she changes the round's by at most the largest sum of those on one worker:
@@ -14,86 +14,28 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from riverbend.owner.compute.jobs import WorkerId
-from riverbend.owner.compute.rounds.calls import MAX_LEVEL_COUNT, ExecuteRound, Scan
+from riverbend.owner.compute.rounds.calls import ExecuteRound, Scan
 from riverbend.owner.compute.rounds.costs import weigh_runs
 from riverbend.owner.compute.rounds.evidence import EvidenceAccount, Stake
 from riverbend.owner.compute.rounds.noise import LEVEL_FACTOR, MEAN_SCALE_COUNT, compute_noise_scale
 from riverbend.owner.compute.rounds.queue import Batch, Replica, Round, Statistic
+from riverbend.owner.compute.rounds.quotes import Quote, quote_round
 from riverbend.owner.compute.tasks import ComputePartials
 
 # The time of a part outside its scan, and the least that its scan should take.
 PART_OVERHEAD_SECONDS, _MIN_PART_SECONDS = 0.001, 0.002
 # A load counts as this many deviations above its estimate.
 _DEVIATION_COUNT = 0.5
-# A padded duration is this many times the estimate, plus the margin.
-_PADDING_FACTOR = 1.05
-# The noise scale is at least this, plus these shares of the estimate and of the expected waits for
-# a core. Narrower noise would only make the overruns that jitter causes costlier.
-_MIN_SCALE_SECONDS, _MIN_SCALE_SHARE, _WAIT_SCALE_SHARE = 0.0005, 0.02, 0.25
-# Each level's margin has this many more of its scales than the one below, and at most this scale.
-_LEVEL_MARGIN_SCALE_COUNT, _MAX_LEVEL_SCALE_SECONDS = 0.7, 0.5
-# A replica's slowdown counts as waits only beyond this, since rare stalls alone cause that.
-_IGNORED_SLOWDOWN = 1.5
-# The share of a stake that pays for the scans' CPU times: usually, and if an estimate needs them.
-_CPU_SHARE, _MEASURING_CPU_SHARE = 1 / 8, 1 / 2
 # A round measures its statistics only if that delays it by at most this many times its estimate.
 _MAX_MEASURING_DELAY_FACTOR = 3
 # A scan is interrupted this long after its padded duration, plus this many times its estimate, plus
 # this many scales of noise, which noise alone exceeds once in 200,000 draws.
 _CPU_LIMIT_SECONDS, _CPU_LIMIT_FACTOR, _CPU_LIMIT_SCALE_COUNT = 0.5, 4, 16
-# A round is hedged this long, and this many scales, after twice its expected time. A plan that is
-# new to a worker adds the last value.
+# A round is hedged this long, and this many scales, after its expected time plus its load. A plan
+# that is new to a worker adds the last value.
 _HEDGE_SECONDS, _HEDGE_SCALE_COUNT, _PLANNING_SECONDS = 0.04, 2, 0.5
 # The most that a task can state.
 _MAX_TASK_SECONDS = 1e7
-
-
-class Quote(NamedTuple):
-    """The noise of a round that started now."""
-
-    stake: Stake
-    noise_scale: float
-    # The padded duration and the part of it that is the margin. Both are 0 if it is not padded.
-    min_seconds: float
-    margin_seconds: float
-    # The part of the stake that remains for CPU times.
-    cpu_evidence: float
-    expected_seconds: float
-
-    def list_thresholds(self) -> list[float]:
-        """Return ExecuteRound.thresholds."""
-        seconds, thresholds = self.min_seconds - self.margin_seconds, [self.min_seconds]
-        for level in range(1, min(self.stake.level_count, MAX_LEVEL_COUNT)):
-            if (scale := self.noise_scale * LEVEL_FACTOR**level) <= _MAX_LEVEL_SCALE_SECONDS:
-                count = self.stake.margin_scale_count + _LEVEL_MARGIN_SCALE_COUNT * level
-                thresholds.append(seconds + count * scale)
-        return thresholds
-
-
-def quote_round(
-    statistics: Sequence[Statistic],
-    run_count: int,
-    sensitivity_seconds: float,
-    load_seconds: float,
-    slowdown: float = 1.0,
-    is_measuring: bool = False,
-) -> Quote:
-    """Return the noise for run_count distinct runs, whose busiest worker needs load_seconds."""
-    wait_seconds = load_seconds * max(slowdown - _IGNORED_SLOWDOWN, 0)
-    min_scale = (
-        _MIN_SCALE_SECONDS + _MIN_SCALE_SHARE * load_seconds + _WAIT_SCALE_SHARE * wait_seconds
-    )
-    max_evidence = (sensitivity_seconds / min_scale) ** 2
-    load_seconds += wait_seconds
-    fields = run_count, statistics[0].limits.patient_seconds, max_evidence, is_measuring
-    accounts = statistics[0].account, *(item.own_account for item in statistics)
-    stake = min(account.quote_stake(*fields) for account in accounts)
-    cpu_evidence = stake.evidence * (_MEASURING_CPU_SHARE if is_measuring else _CPU_SHARE)
-    scale = compute_noise_scale(sensitivity_seconds, stake.evidence - cpu_evidence)
-    margin_seconds = stake.margin_scale_count * scale
-    min_seconds = _PADDING_FACTOR * load_seconds + margin_seconds if margin_seconds else 0.0
-    expected_seconds = max(min_seconds, load_seconds + MEAN_SCALE_COUNT * scale)
-    return Quote(stake, scale, min_seconds, margin_seconds, cpu_evidence, expected_seconds)
 
 
 @dataclass(slots=True)

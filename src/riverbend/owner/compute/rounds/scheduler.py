@@ -51,7 +51,7 @@ class RoundScheduler:
         self._ordinary_run_time = -math.inf
         # When work was last completed, or none was pending.
         self._progress_time = 0.0
-        self._has_pending_work = False
+        self._has_pending_work = self._has_cancelled_work = False
 
     def set_workers(
         self, workers: Mapping[WorkerId, frozenset[str]], memory_shares: Mapping[str, Sequence[int]]
@@ -66,7 +66,7 @@ class RoundScheduler:
             replica.memory_shares = memory_shares.get(name, ())
 
     def add_work(self, work: Work, statistic: Statistic | None) -> None:
-        """Queue work, which ends with a Release unless its has_ended is set."""
+        """Queue work, which ends with a Release unless it is cancelled."""
         if not statistic:
             self._side_tasks.items[SideTask([work], work.task)] = None
             return
@@ -79,10 +79,19 @@ class RoundScheduler:
         if not statistic.is_wide:
             self._ordinary_run_time = work.arrival_time
 
+    def cancel_work(self, work: Work) -> None:
+        """Start nothing more for work. A started round keeps its node until its noised end."""
+        # One pass over the queue then removes all the work that is cancelled together.
+        work.has_ended = self._has_cancelled_work = True
+
     def advance(self, now: float) -> list[Effect]:
         """Return what has to be done now, in order, and set queue.wake_time."""
         queue = self.queue
         queue.now, queue.wake_time = now, math.inf
+        if self._has_cancelled_work:
+            queue.batches = {batch: None for batch in queue.batches if batch.is_needed()}
+            self._side_tasks.remove_ended_tasks()
+            self._has_cancelled_work = False
         if not self._has_pending_work:
             self._progress_time = now
         for running in queue.list_rounds():
@@ -138,9 +147,11 @@ class RoundScheduler:
 
     def get_queue_age_seconds(self, now: float) -> float:
         """Return how long the oldest queued work has waited."""
-        works = [batch.works[0] for batch in self.queue.batches if batch.is_needed()]
-        works += [item.works[0] for item in self._side_tasks.items if not item.attempts]
-        return now - min((work.arrival_time for work in works if not work.has_ended), default=now)
+        # A batch that is queued again is further back, and so counts only once it is first.
+        batches = (batch for batch in self.queue.batches if batch.is_needed())
+        items = (item for item in self._side_tasks.items if not item.attempts)
+        firsts = next(batches, None), next(items, None)
+        return now - min((item.works[0].arrival_time for item in firsts if item), default=now)
 
     def estimate_worker_seconds(self, statistic: Statistic) -> float:
         """Return for how long one more run of a backlog holds a worker. All inputs are noised."""

@@ -6,8 +6,9 @@ from dataclasses import dataclass, field
 from riverbend.owner.compute.deadlines import DeadlineError
 from riverbend.owner.compute.jobs import Work
 from riverbend.owner.compute.rounds.costs import weigh_runs
-from riverbend.owner.compute.rounds.layout import PART_OVERHEAD_SECONDS, ScanRequest, quote_round
+from riverbend.owner.compute.rounds.layout import PART_OVERHEAD_SECONDS, ScanRequest
 from riverbend.owner.compute.rounds.queue import Batch, Replica, RunQueue, Statistic
+from riverbend.owner.compute.rounds.quotes import quote_round
 
 # Rounds that take over the first value leave one replica to shorter ones, and those that take over
 # the second leave two.
@@ -74,13 +75,10 @@ class RoundSelector:
         queue, skipped = self._queue, set[Statistic]()
         for batch in queue.order_batches():
             statistic = batch.statistic
-            if not batch.is_needed():
-                del queue.batches[batch]
-            elif (statistic in skipped and not batch.part_count) or (
-                statistic.is_wide and not may_take_wide_plan
-            ):
+            is_skipped = statistic in skipped and not batch.part_count
+            if is_skipped or (statistic.is_wide and not may_take_wide_plan):
                 continue
-            elif not self._add_batch(batch):
+            if not self._add_batch(batch):
                 if batch.accepts_runs and not batch.part_count and batch in queue.batches:
                     skipped.add(statistic)
                 if self._seconds > _ROUND_SECONDS * _MAX_MARGINAL_SHARE and len(skipped) > 8:

@@ -52,15 +52,18 @@ class SideTasks:
         self.items: dict[SideTask, None] = {}
         self._attempts: set[SideAttempt] = set()
 
+    def remove_ended_tasks(self) -> None:
+        """Remove the tasks for which no caller waits."""
+        items = (item for item in self.items if not all(work.has_ended for work in item.works))
+        self.items = dict.fromkeys(items)
+
     def start_attempts(self) -> list[SideAttempt]:
         """Return the attempts that start now."""
         queue, started = self._queue, list[SideAttempt]()
         for item in self._order_tasks():
             if not any(replica.list_idle_workers() for replica in queue.replicas.values()):
                 break
-            if all(work.has_ended for work in item.works):
-                del self.items[item]
-            elif queue.has_passed(item.due_time) and self._has_capacity(item):
+            if queue.has_passed(item.due_time) and self._has_capacity(item):
                 started += self._start_attempt(item)
         return started
 
