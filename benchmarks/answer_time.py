@@ -16,6 +16,7 @@ from decimal import Decimal
 from functools import partial
 from pathlib import Path
 
+import msgspec
 import pyarrow
 import pyarrow.parquet
 
@@ -46,16 +47,19 @@ _SHORT_DEADLINE_SECONDS = 0.08
 _PROBE_DELAY_SECONDS = 0.3
 
 
-def _write_datasets(directory: Path, row_count: int, patient_row_count: int) -> list[str]:
+def _write_datasets(
+    directory: Path, row_count: int, patient_row_count: int, patient_count: int
+) -> list[str]:
     table = pyarrow.Table.from_batches(generate_batches(load_default_schema(), row_count, seed=0))
-    rows = [
-        row | {"patient_id": 2**40, "visit_id": 2**40 + index, "diagnosis_code": "U99.9"}
-        for index, row in enumerate(table.slice(0, patient_row_count).to_pylist())
-    ]
-    patient = pyarrow.Table.from_pylist(rows, table.schema)
+    rows = table.slice(0, patient_row_count).to_pylist()
+    patients = []
+    for number in range(2**40, 2**40 + patient_count * len(rows), len(rows)):
+        fields = {"patient_id": number, "diagnosis_code": "U99.9"}
+        own_rows = [row | fields | {"visit_id": number + index} for index, row in enumerate(rows)]
+        patients.append(pyarrow.Table.from_pylist(own_rows, table.schema))
     paths = [str(directory / name) for name in ("without.parquet", "with.parquet")]
     pyarrow.parquet.write_table(table, paths[0])
-    pyarrow.parquet.write_table(pyarrow.concat_tables([table, patient]), paths[1])
+    pyarrow.parquet.write_table(pyarrow.concat_tables([table, *patients]), paths[1])
     return paths
 
 
@@ -118,16 +122,28 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.answer_time", description=__doc__)
     parser.add_argument("--rows", type=parse_count, default=2_000_000)
     parser.add_argument("--patient-rows", type=parse_count, default=1500)
+    parser.add_argument(
+        "--patients",
+        type=parse_count,
+        default=1,
+        help="as a control, add so many patients that the waits must differ",
+    )
     parser.add_argument("--function", choices=("avg", "median"), default="median")
     parser.add_argument("--trials", type=parse_count, default=12)
     parser.add_argument("--linear", action="store_true", help="aggregate visits instead of pairs")
+    parser.add_argument("--scan-rounds", action="store_true", help="set scan_rounds")
+    parser.add_argument("--compiled-scans", action="store_true", help="set compiled_scans")
     arguments = parser.parse_args()
     template = _LINEAR_SQL if arguments.linear else _PAIR_SQL
     queries = [template.format(arguments.function, index) for index in range(arguments.trials + 1)]
     with tempfile.TemporaryDirectory() as directory:
-        paths = _write_datasets(Path(directory), arguments.rows, arguments.patient_rows)
+        paths = _write_datasets(
+            Path(directory), arguments.rows, arguments.patient_rows, arguments.patients
+        )
         settings = ClusterSettings(hospital_count=2, researcher_count=0, data_files=paths)
-        with create_temporary_cluster(settings) as cluster, cluster.run():
+        switches = {name: getattr(arguments, name) for name in ("scan_rounds", "compiled_scans")}
+        edit_config = partial(msgspec.structs.replace, **switches)
+        with create_temporary_cluster(settings, edit_config) as cluster, cluster.run():
             asyncio.run(_compare_hospitals(cluster, queries))
 
 

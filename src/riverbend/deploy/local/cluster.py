@@ -468,13 +468,15 @@ class LocalCluster:
 
 
 @contextlib.contextmanager
-def create_temporary_cluster(settings: ClusterSettings) -> Iterator[LocalCluster]:
+def create_temporary_cluster(
+    settings: ClusterSettings, edit_config: ConfigEditor | None = None
+) -> Iterator[LocalCluster]:
     """Provision a cluster that is stopped and deleted after the block, or if this process dies."""
     directory = Path(tempfile.mkdtemp(prefix="riverbend-"))
     watchdog = Watchdog(directory, is_temporary=True)
     cluster = None
     try:
-        cluster = LocalCluster.provision(directory, settings)
+        cluster = LocalCluster.provision(directory, settings, edit_config=edit_config)
         yield cluster
     finally:
         # If this is interrupted in turn, the watchdog completes it.
