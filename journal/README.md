@@ -141,6 +141,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 ## Hospital nodes
 
 - [Every node below 100 MB at full size](allocator.md)
+- [A hospital's cost per partial, and the spacing of its batches](hospital-batches.md)
 - [Batches on one machine](batches-on-one-machine.md)
 - [The control plane](control-plane.md)
 - [What each deleted mechanism of 0.1 gained](deletions.md)
@@ -191,6 +192,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 
 ## Benchmarks
 
+- [Where the time goes in release 0.5](time-table-0.5.md)
 - [The baselines, and how the benchmarks measure](baseline.md)
 - [The traffic of Burst](burst-workload.md)
 - [Comparing with 0.1 on separate machines](comparison-on-separate-machines.md)

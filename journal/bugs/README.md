@@ -40,6 +40,7 @@
 - [A command could ignore Ctrl-C or SIGTERM](lost-signal.md)
 - [A condition on a computed text could never match, and was charged](computed-text-never-matches.md)
 - [A confirmed catalog could not be queried after a restore of the hub](confirmed-catalog-lacks-closure.md)
+- [A confirmed, settled debit became unresolved](settled-debit-becomes-unresolved.md)
 - [A constant local 22:00 moved the dates of one season](import-constant-time-in-both-seasons.md)
 - [A continued fit left out a hospital whose round had been refunded](refunded-round-is-not-retried.md)
 - [A continued fit wasted rounds, and a margin could hide a paid step](continued-operations-misstate-charges.md)
