@@ -38,13 +38,19 @@ If leading is itself what slows a machine, as when gateways fill its cores, each
 
 ## On real processes
 
-A hub and one hospital, with three replicas each, ran on 32 cores that other work kept at a load average of 120 to 300. Without a fault, 15 minutes with 4,085 runs had no handover.
-Then each leader in turn was stopped for two thirds of every period, once per case:
+A hub and one hospital, with three replicas each, ran on 32 cores that other work kept at a load average of 60 to 300. Without a fault, 15 minutes with 4,085 runs had no handover under the first rule below.
 
-| Period | Hub | Hospital |
+`python -m benchmarks.slow_leader` stops each leader for two thirds of every period. Each figure is one handover, at a load average of about 70.
+
+| Period | First rule: hub, hospital | Present rule: hub, hospital |
 |---|---|---|
-| 90 ms | 4.7 s | 3.5 s |
-| 30 ms | 16.5 s | none in 20 s |
-| 15 ms | none in 20 s | none in 20 s |
+| 90 ms | 3.1 s, 2.7 s | 2.9 s, 6.6 s |
+| 30 ms | 12.1 s, 14.0 s | 4.0 s, 4.6 s |
+| 15 ms | none in 15 s | 3.4 s, 8.9 s |
 
-On that machine, the fixed work already waited for a core two to five times as long as it ran, so short stops changed little. The short periods, and separate machines, remain to be measured without such load.
+The machine's load was first blamed for the misses. A trace showed that the leader subtracted most of its stopped time as a wait for the interpreter lock: all of its
+event loop's waits for a core, also during the random sleep. Those waits now count only if the loop was preempted, and separately for the sleep and the work. The least gain fell from 10 to 6 ms at the same time,
+since the work can take as little as 6 ms.
+
+In a bare group of three, a leader whose syncs took 30 ms against 10 ms handed over after 3.2 s in each of three trials. One that shared a single core with two busy processes took 10.1, 4.7 and 6.6 s,
+against followers that were themselves contended. So the 5 s hold for a disk, and not always for a processor. An idle machine and separate machines remain to be measured.

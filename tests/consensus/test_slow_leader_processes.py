@@ -63,8 +63,16 @@ def test_a_leader_discounts_the_waits_for_its_own_event_loop():
     assert measure_speeds([timing], False, [False]) == [(4, 0)]
 
 
+@pytest.mark.parametrize(("preemption_count", "expected"), [(0, 0.001), (1, 2.001)])
+def test_the_event_loop_holds_the_lock_without_a_core_only_if_preempted(preemption_count, expected):
+    counters = speed_meter._Counters(0, 0.001, 2, preemption_count)
+    with mock.patch.object(speed_meter, "_read_counters", return_value=counters):
+        timing = speed_meter._divide_time(5, 1, speed_meter._Counters(0, 0, 0, 0))
+    assert (timing.blocked, timing.lock_wait) == (4, pytest.approx(expected))
+
+
 def test_a_wait_for_a_core_is_no_part_of_a_sync():
-    counters = [speed_meter._Counters(0, 0, 0), speed_meter._Counters(3, 0, 0)]
+    counters = [speed_meter._Counters(0, 0, 0, 0), speed_meter._Counters(3, 0, 0, 0)]
     timer = SyncTimer()
     timer.is_requested = True
     with (

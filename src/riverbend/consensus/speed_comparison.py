@@ -18,7 +18,7 @@ _ROUND_TIMEOUT_SECONDS = 1.5
 # A group compares nothing once it has appended no entry for this long.
 _IDLE_SECONDS = 30.0
 # A replica is faster by a factor only if it also saves the margin.
-_MARGINS_SECONDS = {"processor": 0.01, "disk": 0.004}
+_MARGINS_SECONDS = {"processor": 0.006, "disk": 0.004}
 # A follower that is faster by the first factor starts a contest, and by the second wins a round.
 # A successor is slower by less than the first in the other part, which prevents cycles.
 _SCREENING_FACTOR, _CLEAR_FACTOR = 1.5, 2.0

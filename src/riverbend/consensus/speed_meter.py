@@ -9,8 +9,10 @@ would lengthen. It then measures only its disk, and the time for which its machi
 import asyncio
 import contextlib
 import hashlib
+import operator
 import os
 import random
+import re
 import sys
 import time
 from collections.abc import Callable, Iterator
@@ -29,14 +31,16 @@ _SYNC_TIMEOUT_SECONDS, _POLL_SECONDS = 0.3, 0.02
 
 # An unrequested sync's time includes its waits for a core, so only the fastest of so many counts.
 _RECENT_SYNC_COUNT = 3
+_PREEMPTION_PATTERN = re.compile(rb"nonvoluntary_ctxt_switches:\s*(\d+)")
 
 
 class _Counters(NamedTuple):
-    """The scheduler's totals in seconds, for the calling thread and for the main thread."""
+    """The scheduler's totals, in seconds or as a count, for the calling thread and for the main thread."""
 
     wait: float
     loop_cpu: float
     loop_wait: float
+    loop_preemption_count: int
 
 
 class _Timing(NamedTuple):
@@ -51,21 +55,24 @@ class _Timing(NamedTuple):
 
 
 def _read_counters() -> _Counters:
+    names = ("thread-self/schedstat", "self/schedstat", "self/status")
     try:
-        own, loop = (Path("/proc", n, "schedstat").read_bytes() for n in ("thread-self", "self"))
+        own, loop, status = (Path("/proc", name).read_bytes() for name in names)
     except OSError:
-        return _Counters(0.0, 0.0, 0.0)
-    return _Counters(*(int(item) / 1e9 for item in (own.split()[1], *loop.split()[:2])))
+        return _Counters(0.0, 0.0, 0.0, 0)
+    wait, loop_cpu, loop_wait = (int(item) / 1e9 for item in (own.split()[1], *loop.split()[:2]))
+    match = _PREEMPTION_PATTERN.search(status)
+    return _Counters(wait, loop_cpu, loop_wait, int(match[1]) if match else 0)
 
 
-def _divide_time(seconds: float, cpu_seconds: float, start: _Counters, lock_count: int) -> _Timing:
-    """The section has taken the interpreter lock lock_count times."""
-    wait, loop_cpu, loop_wait = (
-        new - old for new, old in zip(_read_counters(), start, strict=True)
-    )
+def _divide_time(seconds: float, cpu_seconds: float, start: _Counters) -> _Timing:
+    """The section has ended by taking the interpreter lock."""
+    changes = (new - old for new, old in zip(_read_counters(), start, strict=True))
+    wait, loop_cpu, loop_wait, preemption_count = changes
     wait = min(wait, max(seconds - cpu_seconds, 0.0))
     blocked = max(seconds - cpu_seconds - wait, 0.0)
-    lock_wait = min(loop_cpu, lock_count * sys.getswitchinterval()) + loop_wait
+    # A thread waits for a core while it holds the lock only if it was preempted.
+    lock_wait = min(loop_cpu, sys.getswitchinterval()) + loop_wait * bool(preemption_count)
     return _Timing(blocked, cpu_seconds, wait, min(lock_wait, blocked))
 
 
@@ -78,12 +85,16 @@ def _identify_cores() -> bytes:
 
 
 def _time_fixed_work() -> _Timing:
+    """Include the lateness of the work's start."""
     delay_seconds = random.uniform(0, _MAX_START_DELAY_SECONDS)
-    counters, start_time, start_cpu_time = _read_counters(), time.monotonic(), time.thread_time()
+    counters, start_time = _read_counters(), time.monotonic()
     time.sleep(delay_seconds)
+    lateness = _divide_time(time.monotonic() - start_time - delay_seconds, 0.0, counters)
+    counters, start_time, start_cpu_time = _read_counters(), time.monotonic(), time.thread_time()
     hashlib.pbkdf2_hmac("sha512", b"", b"", _ITERATION_COUNT)
-    seconds = time.monotonic() - start_time - delay_seconds
-    return _divide_time(seconds, time.thread_time() - start_cpu_time, counters, 2)
+    seconds, cpu_seconds = time.monotonic() - start_time, time.thread_time() - start_cpu_time
+    work = _divide_time(seconds, cpu_seconds, counters)
+    return _Timing(*map(operator.add, lateness, work))
 
 
 class SyncTimer:
@@ -102,7 +113,7 @@ class SyncTimer:
         self.start_time = start_time = time.monotonic()
         yield
         seconds = time.monotonic() - start_time
-        timing = _divide_time(seconds, 0.0, counters, 1) if counters else _Timing(seconds)
+        timing = _divide_time(seconds, 0.0, counters) if counters else _Timing(seconds)
         self.timings = (*self.timings, timing)[-_RECENT_SYNC_COUNT:]
         self.start_time = None
         if counters:
