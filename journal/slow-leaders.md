@@ -35,6 +35,7 @@ A leader without a job counted its waits against a follower with a job, which di
 both replicas report them, and only between different sets of cores.
 
 If leading is itself what slows a machine, as when gateways fill its cores, each successor loses in its turn. The doubling backoff bounds that to 18 handovers in 1,000 simulated seconds, and then to three an hour.
+At first only a handover for speed started it. An independent test cut a hospital's fastest replica off from the hub, which then handed back at once: 28 changes of leader in 60 s. Now every transfer starts it.
 
 ## On real processes
 

@@ -97,6 +97,12 @@ class Commands:
     async def disable_checkpoints(self):
         snapshots.CHECKPOINT_APPLY_SECONDS = snapshots.CHECKPOINT_IDLE_SECONDS = math.inf
 
+    async def transfer_leadership(self, name):
+        await self.replica.transfer_leadership(name)
+
+    async def get_backoff_seconds(self):
+        return self.replica._node.core.speeds._backoff_seconds
+
     async def add_member(self, member):
         await self.replica.add_member(Member(**member))
 

@@ -33,6 +33,14 @@ def test_a_slow_leader_hands_over_and_loses_no_write(group, fault, part):  # noq
     assert [len(rows) for rows in group.call_all("get_rows")] == [len(keys)] * 3
 
 
+def test_a_transfer_for_another_reason_starts_the_backoff(group):  # noqa: F811
+    """A fast replica without a link to the hub would otherwise get the leadership back at once."""
+    leader, second, _ = group.sort_by_role()
+    second.call("put_value", "key", 1, 60)
+    leader.call("transfer_leadership", second.name)
+    assert leader.call("get_backoff_seconds") >= 30
+
+
 def measure_speeds(timings, is_leader, scans):
     """Return the work_seconds and wait_seconds that one meter reports for each timing."""
     has_scanned = iter(scans)

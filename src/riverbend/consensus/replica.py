@@ -180,6 +180,7 @@ class Replica:
         if name and name not in core.leadership.get_successors():
             return
         core.leadership.start_transfer(name)
+        core.speeds.start_backoff()
         self._schedule_flush()
         deadline = time.monotonic() + _TRANSFER_TIMEOUT_SECONDS
         while core.leader in (core.name, None) and time.monotonic() < deadline:

@@ -97,7 +97,7 @@ class SpeedComparison:
         self._contests: dict[tuple[str, str], _Contest] = {}
 
     def handle_probe(self, leader: str, probe: messages.SpeedProbe) -> None:
-        """Have the driver measure, unless this replica has recently been too slow to lead."""
+        """Have the driver measure, unless this replica has recently handed over."""
         if self.is_enabled and self._core.clock.now >= self._transfer_time + self._backoff_seconds:
             self.probe = probe
         else:
@@ -164,7 +164,8 @@ class SpeedComparison:
             if not contest.is_decided(now) and now < contest.start_time + _MAX_CONTEST_SECONDS:
                 self._contests[name, part] = contest
             elif contest.is_decided(now) and not contest.is_follower_slower_otherwise():
-                self._record_transfer(name, part)
+                self.outcome = {"successor": name, "slow_part": part}
+                self.start_backoff()
                 return name
             else:
                 self._start_time = now + _MAX_CONTEST_SECONDS
@@ -172,11 +173,13 @@ class SpeedComparison:
             self._start_time = max(self._start_time, now + _SCREENING_INTERVAL_SECONDS / 2)
         return None
 
-    def _record_transfer(self, successor: str, part: str) -> None:
-        # If leading is what slows a machine, every successor would soon hand over in its turn.
+    def start_backoff(self) -> None:
+        """Be no successor for a while, since the reason for this replica's transfer may last.
+
+        If leading is what slows a machine, every successor would soon hand over in its turn.
+        """
         now = self._core.clock.now
         is_repeated = now < self._transfer_time + 2 * _MAX_BACKOFF_SECONDS
         backoff_seconds = 2 * self._backoff_seconds if is_repeated else _MIN_BACKOFF_SECONDS
         self._backoff_seconds = min(backoff_seconds, _MAX_BACKOFF_SECONDS)
         self._transfer_time, self._contests = now, {}
-        self.outcome = {"successor": successor, "slow_part": part}
