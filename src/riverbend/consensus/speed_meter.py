@@ -35,7 +35,7 @@ _PREEMPTION_PATTERN = re.compile(rb"nonvoluntary_ctxt_switches:\s*(\d+)")
 
 
 class _Counters(NamedTuple):
-    """The scheduler's totals, in seconds or as a count, for the calling thread and for the main thread."""
+    """The scheduler's totals for the calling thread and for the main thread. Times are seconds."""
 
     wait: float
     loop_cpu: float
