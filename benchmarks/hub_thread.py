@@ -6,12 +6,13 @@ figure omits only the appends to followers, which benchmarks.hub includes.
 
 In each step some runs are admitted and some hospitals report. A hospital's report has the receipt
 and a query for each of its new runs, and the envelopes of those in its previous report.
+
+The defaults resemble Thousand. For Burst, use --runs 2000 --hospitals 40 --step 3 --report-steps 6.
 """
 
 import argparse
 import asyncio
 import collections
-import contextlib
 import gc
 import itertools
 import random
@@ -233,17 +234,16 @@ async def _measure_thread(directory: Path, arguments: argparse.Namespace) -> Non
 def main(argument_list: Sequence[str] | None = None) -> int:
     """Run the benchmark. It raises unless every run ends with all partials."""
     parser = argparse.ArgumentParser(prog="python -m benchmarks.hub_thread", description=__doc__)
-    add_count = lambda name, default, text: parser.add_argument(  # noqa: E731
-        name, type=options.parse_count, default=default, help=text
-    )
-    add_count("--hospitals", 1000, "of which each run has 12")
-    add_count("--runs", 25_000, "in all")
-    add_count("--step", 250, "runs per step; 250 is 20 ms of Thousand")
-    add_count("--report-steps", 3, "steps between two reports of a hospital")
-    add_count("--gateways", 8, "of the leader")
+    for name, default, text in (
+        ("--hospitals", 1000, "of which each run has 12"),
+        ("--runs", 25_000, "in all"),
+        ("--step", 250, "runs per step; 250 is 20 ms of Thousand"),
+        ("--report-steps", 3, "steps between two reports of a hospital"),
+        ("--gateways", 8, "of the leader"),
+    ):
+        parser.add_argument(name, type=options.parse_count, default=default, help=text)
     arguments = parser.parse_args(argument_list)
-    with contextlib.ExitStack() as stack:
-        directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="riverbend-benchmark-"))
+    with tempfile.TemporaryDirectory(prefix="riverbend-benchmark-") as directory:
         uvloop.run(_measure_thread(Path(directory), arguments))
     return 0
 

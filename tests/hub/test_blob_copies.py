@@ -1,5 +1,6 @@
 """Which copies of a blob count, and what happens when each of them is damaged."""
 
+import asyncio
 import errno
 from types import SimpleNamespace
 from unittest import mock
@@ -61,6 +62,25 @@ async def test_store_calls_its_peers_with_the_reloaded_certificate(credentials, 
     blob_store = create_store("hub-1", credentials, tmp_path)
     credentials.certificate, credentials.refused = b"renewed", {b"first"}
     assert len((await blob_store.write_chunk(blob_store.create_builder())).incarnations) >= 2
+
+
+async def test_a_blob_ends_once_a_slow_store_has_a_backlog_of_its_chunks(credentials, tmp_path):
+    blob_store, has_synced = create_store("hub-4", credentials, tmp_path), asyncio.Event()
+
+    async def call_slow_store(_call):
+        await has_synced.wait()
+        return 1
+
+    async def list_written_ids():
+        builders = (blob_store.create_builder(may_extend=True) for _ in range(chunk_count))
+        return [(await blob_store.write_chunk(builder)).id for builder in builders]
+
+    chunk_count = 3 * store.MAX_PENDING_WRITE_COUNT
+    assert len(set(await list_written_ids())) == 1
+    blob_store.set_map(blob_store._map)
+    blob_store.peers["hub-3"].call = call_slow_store
+    assert len(set(await list_written_ids())) == 3
+    has_synced.set()
 
 
 async def test_removal_counts_no_damaged_copy(machines):

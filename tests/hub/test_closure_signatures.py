@@ -66,3 +66,16 @@ def test_no_other_bytes_pass_for_a_closure_of_a_batch(network, hub_signer):
 def test_only_the_hub_signs_a_batch_of_closures(network):
     with pytest.raises(PermissionDeniedError, match="cannot sign a closure"):
         network.rika.verifier.verify("closure", sign_batch(network.rika, 2)[0])
+
+
+def test_a_result_with_a_batched_closure_returns_to_a_restored_hub(network):
+    runs = [network.start_run(key) for key in ("first", "second")]
+    for hospital in (network.a, network.b):
+        hospital.report(answers=[hospital.build_claim(run) for run in runs])
+    first, second = map(network.read_run, runs)
+    assert first.closure.signature[:64] == second.closure.signature[:64]
+    network.a.records, network.b.records = {}, {}
+    network.restore("before the run")
+    network.sync("abc")
+    network.return_result(second)
+    assert network.read_run(runs[1]) == second

@@ -14,6 +14,7 @@ import contextlib
 import errno
 import functools
 import math
+import operator
 import os
 import zlib
 from collections.abc import Callable, Sequence
@@ -46,6 +47,9 @@ _ORIGIN_MASK = 0xFF
 # A larger blob gets no further chunk. A repair copies a whole blob, and one open run keeps it. A
 # new file takes two syncs in series, so a busy gateway must start one in under 1% of its chunks.
 MAX_EXTENDED_BYTES = 2**22
+# Nor does one with this many unfinished writes. A slow store syncs a blob's chunks in series, and a
+# write waits for all of those if another store fails.
+MAX_PENDING_WRITE_COUNT = 16
 _MAX_OPEN_COPY_COUNT = 256
 # A verification can outlast its call, so its result is valid for this multiple of its duration.
 _VERIFICATION_LIFETIME_FACTOR = 10
@@ -157,7 +161,8 @@ class BlobStore:
         self._open_blob: _OpenBlob | None = None
         self._open_copies: dict[int, _OpenCopy] = {}
         self._readers: dict[int, Batcher[list[Extent], list[bytes]]] = {}
-        self._writes: set[asyncio.Task[int]] = set()
+        # The blob id of each unfinished write.
+        self._writes: dict[asyncio.Task[int], int] = {}
         self._verification_lock = asyncio.Lock()
         self._verified_sizes: dict[int, int] = {}
         self._verification_expiry_time = 0.0
@@ -261,7 +266,12 @@ class BlobStore:
     def create_builder(self, *, may_extend: bool = False) -> BlobBuilder:
         """Return the builder of a new blob or, if allowed and possible, of the last one's chunk."""
         blob = self._open_blob
-        if may_extend and blob and blob.target_names == self._list_targets(self._list_candidates()):
+        if (
+            may_extend
+            and blob
+            and blob.target_names == self._list_targets(self._list_candidates())
+            and operator.countOf(self._writes.values(), blob.id) < MAX_PENDING_WRITE_COUNT
+        ):
             return BlobBuilder(blob.id, blob.byte_count)
         random_bits = int.from_bytes(os.urandom(8)) >> 2
         return BlobBuilder(random_bits & ~_ORIGIN_MASK | _hash_name(self._config.name))
@@ -287,7 +297,7 @@ class BlobStore:
             candidates.remove(name)
             write = asyncio.create_task(self._write_copy(name, call))
             write.add_done_callback(functools.partial(self._finish_copy, blob.id))
-            self._writes.add(write)
+            self._writes[write] = blob.id
             writes[write] = name
 
         for name in blob.target_names:
@@ -324,7 +334,7 @@ class BlobStore:
         )
 
     def _finish_copy(self, blob_id: int, write: "asyncio.Task[int]") -> None:
-        self._writes.discard(write)
+        del self._writes[write]
         if write.cancelled() or write.exception() or not write.result():
             self.close_blob(blob_id)
 
