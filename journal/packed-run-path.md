@@ -26,8 +26,8 @@ Microseconds per run, in three alternating starts. Each row includes those above
 **The gain is 2.4 times with large batches and 1.4 with small ones. The target of 80 is missed.** The first and the last change are within the noise. The first is what
 lets gateways build closures, and it raised the bytes to eight gateways from 22 to 31 kB per run.
 
-An intermediate version passed each answer as one struct with six fields, which the replica copied into five lists. A profile showed no function above 8%, and 17 µs for each
-encoding of a run: the cost was cache misses on about 70 small objects per run. So a delivery is now one opaque string, and only signing, reads and recovery decode it.
+An intermediate version passed each answer as one struct with six fields, which the replica copied into five lists. A profile showed no line above 9%, and about 15 µs for each
+encoding of a run: the likely cause was cache misses on about 70 small objects per run. So a delivery is now one opaque string, and only signing, reads and recovery decode it.
 
 What remains of Large, by a sampling profile before the last row:
 
@@ -66,7 +66,7 @@ Packing kept one `Run`, and one rule for each verdict. Build the arrays if Thous
   A path shows only hashes of other runs' closures. Gateways rebuild the document from the run, so its encoding must never change; the differential test pins it.
 - **Answers name runs by id.** Slot numbers would save one lookup, but hold for one generation only, and a report can arrive at a gateway that has not seen the run.
 - **Only the latest 8,192 attempts wait for a checkpoint.** The first version chose between a run's record and a batch of answers by whether the record had been flushed. The network simulation
-  found replicas with different tables in 2 of 30 seeds. Writing only whole records would rewrite every run of a backlog at each checkpoint, for about 0.4 s with 20,000.
+  found replicas with different tables. Writing only whole records would rewrite every run of a backlog at each checkpoint, for about 0.4 s with 20,000.
 - **Reports go first.** A group of reports waits a fifth of a period at the replica, and at most 512 admissions of its machine precede it. In simulated time, with 340 runs a second,
   that shortened a verdict from 46.1 to 44.6 ms. The bound matters only when the leader's thread is full, which was not measured.
 - **A blob grows to 4 MiB, not 256 KiB.** By calculation, about one chunk in ten of a Burst started a file, which takes two syncs in series and so set the p99.
