@@ -288,3 +288,16 @@ def test_a_restarted_node_loads_its_last_selection_without_a_leader(tmp_path, da
         selections = {replica.snapshot.id: selection._replace(**changes)}
         write_selections(replica.config.verification_directory, selections)
     assert asyncio.run(restart_node()) == {(i, n) for i in (1, 2) for n in AGE if not damage}
+
+
+@pytest.mark.usefixtures("skip_padding")
+def test_the_segment_of_the_last_job_is_evicted_last(tmp_path):
+    async def list_evicted_segments():
+        arrays, indexes = replica.create_cache(count_nominal_bytes((AGE | COST).values()) + 1), []
+        arrays.on_eviction = lambda key: indexes.append(key[1])
+        for groups, index in ((AGE, 0), (AGE, 0), (AGE, 3), (COST, 3)):
+            await replica.load_part(arrays, groups, index, 4)
+        return set(indexes)
+
+    replica = Replica(tmp_path)
+    assert asyncio.run(list_evicted_segments()) == {0}

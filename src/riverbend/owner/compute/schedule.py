@@ -5,6 +5,7 @@ import math
 import statistics
 from collections.abc import Mapping, Sequence
 
+from riverbend.owner.compute.arrays.elevator import Elevator, is_streamed
 from riverbend.owner.compute.contention import ContentionDetector
 from riverbend.owner.compute.jobs import Batch, Job, Work, WorkerId
 from riverbend.owner.compute.padding.estimates import PaddedStatistic
@@ -39,6 +40,7 @@ class Schedule:
         self.compiling_workers: dict[WorkerId, float] = {}
         self.contention = ContentionDetector()
         self.slowness = SlowReplicaDetector()
+        self.elevator = Elevator()
         self._backlog_time = -math.inf
 
     def has_passed(self, time: float) -> bool:
@@ -126,10 +128,20 @@ class Schedule:
 
     def assign_parts(self, batch: Batch) -> dict[WorkerId, int]:
         """Return each worker that can start a part of batch now, with the index of that part."""
+        if not is_streamed(batch):
+            return self._assign_first_parts(batch)
+        if loaded_parts := self.assign_loaded_parts(batch):
+            return loaded_parts
+        full_replicas = self.elevator.list_full_replicas(batch, self.jobs)
+        parts = self._assign_first_parts(batch).items()
+        return {worker: index for worker, index in parts if worker.replica not in full_replicas}
+
+    def _assign_first_parts(self, batch: Batch) -> dict[WorkerId, int]:
         work, started_parts = batch.works[0], batch.started_parts
         parts = [index for index in range(batch.part_count) if index not in started_parts]
         if batch.find_replica(0) is None:
-            if batch.statistic and batch.statistic.placement and self._is_replica_behind():
+            is_placed = batch.statistic and batch.statistic.placement and not is_streamed(batch)
+            if is_placed and self._is_replica_behind():
                 return {}
             return dict.fromkeys(self.list_preferred_workers(work), parts[0])
         replicas, first_parts = self._list_responsive_replicas(work), {}
@@ -138,6 +150,12 @@ class Schedule:
             first_parts.update(dict.fromkeys(replicas & {replica} or replicas, index))
         workers = (item for item in self.list_idle_workers(work) if item.replica in first_parts)
         return {worker: first_parts[worker.replica] for worker in workers}
+
+    def assign_loaded_parts(self, batch: Batch) -> dict[WorkerId, int]:
+        """Like assign_parts, for the parts beyond memory that a replica has just loaded."""
+        workers = self.list_idle_workers(batch.works[0]) if is_streamed(batch) else ()
+        parts = {item: self.elevator.find_part(batch, item.replica, self.now) for item in workers}
+        return {worker: index for worker, index in parts.items() if index is not None}
 
     def _list_responsive_replicas(self, work: Work) -> set[str]:
         """Return the replicas with a worker that is idle, or busy with a job that is incomplete."""

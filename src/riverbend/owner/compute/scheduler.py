@@ -4,12 +4,14 @@ Every reply passes through the Padder, which withholds a scan's until its padded
 So no decision here can depend on how long a scan really took. See docs/scheduling.md.
 """
 
+import itertools
 import math
 from collections.abc import Iterable
 
 from msgspec.structs import replace
 
 from riverbend.owner.compute import tasks
+from riverbend.owner.compute.arrays.elevator import is_streamed
 from riverbend.owner.compute.batching import Batcher, build_task
 from riverbend.owner.compute.deadlines import DeadlineError as DeadlineError
 from riverbend.owner.compute.fair_shares import FairShares
@@ -95,6 +97,7 @@ class Scheduler:
         self._has_pending_work = any(not entry.works[0].required_worker for entry in entries)
         if not entries:
             self._shares.clear_clocks()
+            schedule.elevator.clear_windows()
         effects = [*self._padder.effects, *self._started_attempts]
         self._padder.effects, self._started_attempts = [], []
         if not entries or schedule.has_passed(self._release_time):
@@ -129,7 +132,20 @@ class Scheduler:
                     batch, start_time = item, time
                 elif item.statistic:
                     blocked_statistics.add(item.statistic)
-        return batch
+        return self._choose_streamed_batch(batch) if batch and is_streamed(batch) else batch
+
+    def _choose_streamed_batch(self, default: Batch) -> Batch:
+        """Prefer a batch whose next segments are loaded, and then a short one that has started."""
+        schedule = self.schedule
+        loaded = (item for item in schedule.queue if schedule.assign_loaded_parts(item))
+        started = (
+            item
+            for item in schedule.queue
+            if item.padding and not item.is_long and is_streamed(item)
+            if schedule.assign_parts(item)
+        )
+        batches = itertools.chain(loaded, started)
+        return next(itertools.filterfalse(self._limits.must_wait, batches), default)
 
     def _start_job(self, batch: Batch) -> None:
         """Start the next part of batch, or refuse its run."""
@@ -146,6 +162,10 @@ class Scheduler:
         used_workers.add(worker := min(parts, key=lambda item: item not in used_workers))
         self.schedule.jobs.append(job := Job(batch, batch.works, build_task(batch, parts[worker])))
         self._start_attempt(job, worker)
+        if is_streamed(batch):
+            self.schedule.elevator.record_start(
+                batch, worker.replica, parts[worker], self.schedule.now
+            )
         batch.started_parts.add(parts[worker])
         if batch.started_part_count == batch.part_count:
             self.schedule.queue.remove(batch)

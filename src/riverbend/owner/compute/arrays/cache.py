@@ -80,6 +80,8 @@ class ArrayCache:
         self._groups: dict[tuple[str, int], dict[int, ArrayGroup]] = {}
         # The jobs that have read each tuple of groups, by CacheId.
         self._use_counts = collections.Counter[tuple[str, tuple[int, ...]]]()
+        # Those of the last job. Beyond capacity, the next jobs read them too.
+        self._last_segments: set[tuple[str, int]] = set()
         self._selections: Mapping[str, tasks.ArraySelection] = {}
         self._selection_directory = config.verification_directory
         self._has_leader_selected = False
@@ -142,6 +144,7 @@ class ArrayCache:
             halves = {key: count // 2 for key, count in self._use_counts.items()}
             self._use_counts = +collections.Counter(halves)
         keys = _list_keys(cache_id, segment_indexes, groups)
+        self._last_segments = {key[:2] for key in keys}
         if missing := [key for key in keys if key not in self._loads]:
             self._start_loads(self._add_chunks(missing))
             self._free_capacity(set(keys), may_evict_preferred=True)
@@ -256,6 +259,7 @@ class ArrayCache:
         """Evict other replicas' segments, and then the least used groups, last segment first.
 
         Scans are cyclic, so evicting the least recently used chunk would make every one miss.
+        The segments of the last job go last.
         """
         if not self._is_over_capacity():
             return
@@ -268,7 +272,13 @@ class ArrayCache:
         for (cache_id, groups), count in self._use_counts.items():
             counts.update({(cache_id, number): count for number in groups})
         keys = [key for key in self._loads if key not in kept_keys]
-        keys.sort(key=lambda key: (key in preferred_keys, counts[key[0], key[2]], -key[1]))
+        keys.sort(key=lambda key: (counts[key[0], key[2]], -key[1]))
+        keys.sort(
+            key=lambda key: (
+                may_evict_preferred and key[:2] in self._last_segments,
+                key in preferred_keys,
+            )
+        )
         for key in keys:
             if not self._is_over_capacity() or (key in preferred_keys and not may_evict_preferred):
                 break

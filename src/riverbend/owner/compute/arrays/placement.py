@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from riverbend.storage.array_groups import list_part_segments
 
-# The running jobs' chunks that are not resident take about this share of a node's capacity.
+# A window's chunks that are not resident may take this share of a node's capacity.
 _STREAMED_SHARE = 1 / 4
 
 
@@ -39,13 +39,9 @@ class Placement(NamedTuple):
         return [i for i in dict.fromkeys([*indexes, *range(segment_count)]) if i not in preferred]
 
 
-def choose_min_part_count(
-    scan_ratio: float, preferred_ratio: float, worker_count: int, segment_count: int
-) -> int:
-    """Return how many parts a scan needs so that a replica's jobs load little beyond its capacity.
+def count_windows(preferred_ratio: float) -> int:
+    """Return into how many windows a range is divided that is preferred_ratio times the capacity.
 
-    The ratios are to that capacity: of the scan's chunks, and of all that the replica prefers.
+    A replica reads two windows at once. Either both fit its capacity, or little of each is missing.
     """
-    missing_share = 1 - 1 / max(preferred_ratio, 1)
-    count = math.ceil(scan_ratio * missing_share * worker_count / _STREAMED_SHARE)
-    return max(min(count, segment_count), 1)
+    return math.ceil(min(2 * preferred_ratio, (preferred_ratio - 1) / _STREAMED_SHARE))

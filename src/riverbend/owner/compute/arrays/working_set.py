@@ -4,7 +4,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from riverbend.owner.compute import tasks
-from riverbend.owner.compute.arrays.placement import Placement, choose_min_part_count
+from riverbend.owner.compute.arrays.placement import Placement, count_windows
 from riverbend.storage.array_groups import ArrayGroup, count_nominal_bytes
 
 
@@ -73,13 +73,19 @@ class WorkingSet:
                 self._excess_ratios[name] = ratio
 
     def count_min_parts(self, cache_id: str, limits: tasks.PlanLimits) -> int:
-        """Return how many parts a plan's scan needs, which is 1 if its arrays stay in memory."""
-        counts, scanned = [1], _Arrays(limits.segment_count, limits.array_groups)
-        for name, preferred_ratio in self._excess_ratios.items():
-            ratios = _compute_ratio([scanned], self.replicas[name]), preferred_ratio
-            sizes = self.replicas[name].worker_count, limits.segment_count
-            counts.append(choose_min_part_count(*ratios, *sizes))
-        return max(counts)
+        """Return how many parts a plan's scan needs, which is 1 if its arrays stay in memory.
+
+        It is equal for all plans of a snapshot, so that their parts can share one load.
+        """
+        ratios = (
+            ratio
+            for name, ratio in self._excess_ratios.items()
+            if cache_id in self.selections[name]
+        )
+        if (ratio := max(ratios, default=1)) <= 1:
+            return 1
+        range_count = self.placements[cache_id].count_ranges() if cache_id in self.placements else 1
+        return min(range_count * count_windows(ratio), limits.segment_count)
 
 
 def _compute_ratio(arrays: Collection[_Arrays], replica: ReplicaResources) -> float:
