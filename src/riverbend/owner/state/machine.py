@@ -62,7 +62,9 @@ class OwnerState:
         self.exclusions = Exclusions(store)
         self.kept_requests = KeptRequests(store, self.ledger)
         self.release = ReleaseRule(*parts, self.debits)
-        self.recovery = Recovery(store, *parts, self.debits, self.changes, self._load_parts)
+        self.recovery = Recovery(
+            store, *parts, self.debits, self.changes, self.exclusions, self._load_parts
+        )
         return self.recovery
 
     @property
@@ -99,8 +101,6 @@ class OwnerState:
     def begin_epoch(self, is_history_lost: bool) -> None:
         """Note that the log may have lost committed entries."""
         self.recovery.begin_epoch(is_history_lost)
-        if is_history_lost:
-            self.exclusions.distrust_lists()
 
     def flush(self) -> None:
         """Write the state that is only in memory."""
@@ -212,6 +212,7 @@ class OwnerState:
         self.ledger.append_entry(LeaderEntry(command.session_id, not self.ledger.is_confirmed))
         if command.loss:
             self.ledger.append_entry(command.loss)
+            self.exclusions.distrust_lists()
             self.debits.append_run_ids(LostRunsEntry, command.open_run_ids)
 
     def _decide_request(self, command: commands.Decide) -> int | None:

@@ -14,6 +14,7 @@ from riverbend.owner.state import commands
 from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.changes import Changes, compute_decision_id
 from riverbend.owner.state.debits import ANY_SENDER, Debits
+from riverbend.owner.state.exclusions import Exclusions
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.kept_requests import KeptRequests
 from riverbend.owner.state.ledger import Ledger, OwnCopyState
@@ -120,6 +121,7 @@ class Recovery:
     _budgets: Budgets
     _debits: Debits
     _changes: Changes
+    _exclusions: Exclusions
     # Loads every part of the state from the database again, and returns this one's successor.
     _reload: Callable[[], "Recovery"]
 
@@ -128,6 +130,7 @@ class Recovery:
         if is_history_lost:
             self._ledger.set_copy_state("lost")
             self._store.set_setting("needs_fetch", True)
+            self._exclusions.distrust_lists()
         elif self._ledger.is_confirmed:
             self._ledger.set_copy_state("rebooted")
         self._ledger.set_session_id(b"")
