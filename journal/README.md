@@ -25,6 +25,9 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [The rows that count against a join limit](join-limit.md)
 - [A bound on a run's memory](memory-bound.md)
 - [Sealed memory and preferred replicas](sealed-memory.md)
+- [The default capacity, and data beyond it](memory-capacity.md)
+- [Huge pages, and the load after a restart](huge-pages.md)
+- [Tiles](tiles.md)
 - [Workers for a hospital that divides its segments](divided-hospital-workers.md)
 - [The fixed cost of a job](job-fixed-cost.md)
 - [Noise](noise.md)

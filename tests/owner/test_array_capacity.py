@@ -24,24 +24,30 @@ SNAPSHOT_ID = "0" * 64
 STORED_BYTES_PER_ROW = 37
 
 
-def place_all_groups(memory_bytes, segment_count):
-    """Return the working set of three nodes with default settings, and its plan's limits."""
+def place_all_groups(memory_bytes, segment_count, replicas="abc"):
+    """Return the working set of nodes with default settings, and its plan's limits."""
     working_set = WorkingSet(lambda _: {})
     capacity = tasks.ArrayCapacity(choose_data_bytes(memory_bytes), 32_000)
     resources = ReplicaResources(2, frozenset([SNAPSHOT_ID]), capacity)
-    working_set.replicas = dict.fromkeys("abc", resources)
+    working_set.replicas = dict.fromkeys(replicas, resources)
     groups = tuple(enumerate(list_array_groups(SCHEMA)))
     limits = tasks.PlanLimits(0, 1, numbered_groups=groups, segment_count=segment_count)
     working_set.place_segments([(SNAPSHOT_ID, limits)])
     return working_set, limits
 
 
-@pytest.mark.parametrize("gibibytes", [4, 6, 8, 12, 16, 32, 128])
-def test_data_of_up_to_70_percent_of_the_memory_are_never_reloaded(gibibytes):
+@pytest.mark.parametrize(
+    ("gibibytes", "replicas"),
+    [
+        *((gibibytes, "abc") for gibibytes in (4, 6, 8, 12, 16, 32, 128)),
+        pytest.param(8, "a", marks=pytest.mark.xfail(reason="nominal sizes exceed real ones")),
+    ],
+)
+def test_data_of_up_to_70_percent_of_the_memory_are_never_reloaded(gibibytes, replicas):
     row_count = 0.7 * gibibytes * GIB / STORED_BYTES_PER_ROW
     # The secret factor of an import is at most 1.25.
     for segment_count in range(1, math.ceil(1.25 * row_count / SEGMENT_ROW_COUNT) + 1):
-        working_set, limits = place_all_groups(gibibytes * GIB, segment_count)
+        working_set, limits = place_all_groups(gibibytes * GIB, segment_count, replicas)
         assert working_set.count_min_parts(SNAPSHOT_ID, limits) == 1
 
 

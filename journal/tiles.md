@@ -1,0 +1,59 @@
+# Tiles
+
+## Problem
+
+Compiled scans need one patient in each SIMD lane. The layout has to keep one patient's effect on time small, serve several tables,
+and reach snapshots of 0.5 without their source files, within 1.25 times their disk, memory and import time.
+The figures are for one synthetic segment of 7 million rows, on a saturated machine.
+
+## The order of patients
+
+In plain order of row counts, one more patient shifts all later ones to other lanes. Any tile can then skip other steps.
+So each class of similar row counts starts a new tile, and has a secret order. `arrangement.py` has the argument that two tiles change.
+Classes of equal counts would leave an estimated 2 million slots empty if all 512 occurred. With four leading bits, 4% of the slots are empty.
+
+The first plan was a key that each node draws. Replicas divide a segment by ranges of tiles, so that would have counted patients twice. The key is now
+the manifest's digest, which its salt makes secret. A snapshot without a salt has an order that someone who knows all its rows can compute.
+The order is drawn for each layout and partition, since the argument exchanges other patients in each.
+
+Tables share one order, by the total row count. For `omop` that gives 1.47 slots per row. Finer classes did not help: 1.44 by which tables a patient has, 1.44 to 1.70 by their shares,
+and 1.98 by a power of two for each table, since each class has a partly filled tile.
+
+## Heavy patients
+
+A patient with over 512 rows of a table is in tiles that take a fixed time. Their capacity is `patient_row_limit` steps plus the heavy rows over 32, rounded up at secret thresholds that lie
+524,288 rows apart. Up to 131,072 heavy rows in a segment pass none. A fixed share that refuses further rows was rejected, since 0.5 accepts them.
+The thresholds come from the hospital's secret. With the salt, every import would draw them again.
+
+That is 36,864 steps in each segment of `visits`, or 15% of a full one, at the price of a worst-case step. It is also paid by a scan of a small partition.
+The limit's 16,384 steps cannot be rounded away, since one patient would then decide the capacity. One heavy region for the whole snapshot would pay them once, but needs a stored format.
+
+## Indexes
+
+A scan can read only one partition, because a patient's bound needs all her rows in one lane. Each index of the schema gives one layout.
+
+| Layout of `visits` | Slots per row | Bytes per row with the index's columns | With all columns |
+|---|--:|--:|--:|
+| Base | 1.04 | | **19.8** |
+| First letter of the diagnosis | 1.17 | 13.5 | **22.8** |
+| Three characters, hashed to 64 partitions | 1.39 | 16.3 | |
+| Emergency and inpatient together | 1.07 | 2.4 | **3.8** |
+| Each of the two | 1.06 | 2.4 | |
+
+The bold ones have 46.4 bytes, or 1.25 times the stored 37.0. Tiles have no row numbers, and a plan that read a column outside its index took 10 ms on the base layout, where the interpreter takes 0.4 to 3.
+So all columns were worth more than finer partitions. A layout for each nullable column was rejected: 77% of the rows have a blood pressure and 9% an HbA1c, and no public fact tells them apart.
+
+The 15 `omop` statistics of the examples and benchmarks read 15.5 bytes per row, against 21.7 stored. If every column were read in every layout, it would be 102 against 48.
+
+## Stored or derived
+
+| | Disk | Import | Load of a segment, CPU s | A snapshot of 0.5 |
+|---|---|---|---|---|
+| Stored arrays, for comparison | 1 | 1 | 0.3 to 0.7 | |
+| **Derived at load** | 1 | 1 | about 3, padded to 7 | Keeps its id and its publication |
+| Derived once, into a second file (estimated) | 2.25 | 1 | 0.4 to 0.9 | The same |
+| A stored format of tiles alone (estimated) | 1.25; 2.1 for `omop` | 1.06 | 0.4 to 0.9 | Gets another id, and so a publication in the ledger and other noise |
+
+Tiles are derived at load. It is the only option within the disk target that the interpreter can still read, and old snapshots need it in any case.
+Two thirds of the time are NumPy's gathers. The price is a cold load that is 12 times slower after padding, and about 0.5 GB for each concurrent one.
+That rules out a quick restart and data beyond memory, so new imports should store tiles once the interpreter is gone.
