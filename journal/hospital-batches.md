@@ -38,6 +38,9 @@ Each cell is sorted. The bytes are from the state machine alone, for early debit
    If it lists a settled partial, replicas store it without decoding the run or the debit. Any other closure takes the former path, and a test compares the tables after both.
 3. **Batches of holds** are a quarter of a report's duration apart, up to 10 ms.
 
+A later, fourth change merges the waiting commands that raise one padding slot. In two bursts of 300 runs on real padded scans, a hospital's log had 349 such entries in place of 499, and its ledger 247 records of evidence in place of 381.
+That is one trial each, and the CPU time was not measured.
+
 ## Spacing the exchanges
 
 These figures are from the production code in the network simulation, without CPU time: one hospital, 30 ms to the hub, scans of 30 ms, and syncs of 2 ms. The script was `experiments/run_phases.py` of 70aff79d, with counters.

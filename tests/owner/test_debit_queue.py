@@ -91,6 +91,38 @@ def test_deferred_command_precedes_the_next_hold():
     asyncio.run(check())
 
 
+def test_only_the_largest_deferred_command_of_each_slot_is_proposed():
+    async def check():
+        async with submit_holds(1, 1, {}) as (_, queue, results, batches):
+            for key, microseconds in ((b"a", 2), (b"b", 1), (b"a", 5), (b"a", 3)):
+                queue.defer_command(RaiseSlot(0, DATASET, key, microseconds))
+            await results[0]
+            raised = [(command.code_digest, command.microseconds) for command in batches[:-1]]
+            assert raised == [(b"a", 5), (b"b", 1)]
+
+    asyncio.run(check())
+
+
+@pytest.mark.parametrize(("report_seconds", "interval_seconds"), [(0, 0), (0.02, 0.005), (9, 0.01)])
+def test_holds_wait_for_a_share_of_a_report_after_a_batch(report_seconds, interval_seconds):
+    async def check():
+        async with submit_holds(1, 1, {}) as (_, queue, results, batches):
+            clock = queue._get_time = mock.Mock(return_value=asyncio.get_running_loop().time())
+            queue.estimator = mock.Mock(wraps=queue.estimator, report_seconds=report_seconds)
+            await results[0]
+            hold = batches[0].holds[0]
+            second = queue.submit_hold(
+                replace(hold, terms=replace(hold.terms, run_id="second")), 0, math.inf
+            )
+            for _ in range(20):
+                await asyncio.sleep(0)
+            assert second.done() == (not interval_seconds)
+            clock.return_value += interval_seconds
+            assert await asyncio.wait_for(second, 30) == "held"
+
+    asyncio.run(check())
+
+
 def test_large_parameters_count_toward_the_size_of_an_entry():
     async def check():
         async with submit_holds(50, 1, {"codes": ["x" * 100_000]}) as (_, _, results, batches):

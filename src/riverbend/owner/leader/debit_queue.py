@@ -12,14 +12,13 @@ from dataclasses import dataclass
 
 from riverbend.consensus.replica import Replica
 from riverbend.node.base import commit_command, get_unix_milliseconds
-from riverbend.node.store import Command
 from riverbend.owner.leader.envelopes import Sender
 from riverbend.owner.leader.escrow_window import EscrowWindow
 from riverbend.owner.leader.fair_queue import Demand, FairQueue
 from riverbend.owner.leader.hub_link import split_into_batches
 from riverbend.owner.leader.link_estimator import LinkEstimator
 from riverbend.owner.state import release
-from riverbend.owner.state.commands import DebitBatch, Hold, Resume, RunTerms, Settle
+from riverbend.owner.state.commands import DebitBatch, Hold, RaiseSlot, Resume, RunTerms, Settle
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.encoding import Signed, encode
@@ -73,7 +72,8 @@ class DebitQueue:
         # The session that got them.
         self._session_id = b""
         self._deferred_commit: asyncio.Future[object] | None = None
-        self._deferred_commands: list[Command] = []
+        # By dataset and key.
+        self._deferred_commands: dict[tuple[str, bytes], RaiseSlot] = {}
         self._holds = FairQueue[_QueuedHold]()
         # By dataset, the first hold that did not fit, if all ranked holds wait behind these.
         self._blocking_holds: dict[str, _QueuedHold] = {}
@@ -174,14 +174,19 @@ class DebitQueue:
         self._settlement_time = min(self._settlement_time, due_time)
         self._timer.schedule_at(due_time)
 
-    def defer_command(self, command: Command) -> None:
-        """Let command share the commit of the next hold or decline, which it precedes."""
-        self._deferred_commands.append(command)
+    def defer_command(self, command: RaiseSlot) -> None:
+        """Let command share the commit of the next hold or decline, which it precedes.
+
+        A slot keeps its maximum, so only the largest of its waiting commands is proposed.
+        """
+        key = command.dataset, command.code_digest
+        if command.microseconds >= self._deferred_commands.get(key, command).microseconds:
+            self._deferred_commands[key] = command
         self._schedule_settlement()
 
     def _propose_deferred_commands(self) -> None:
         """Put the deferred commands ahead of whatever is proposed next."""
-        for command in self._deferred_commands:
+        for command in self._deferred_commands.values():
             self._deferred_commit = self._replica.propose(encode(command))
             self._deferred_commit.add_done_callback(discard_outcome)
         self._deferred_commands.clear()

@@ -37,7 +37,7 @@ class Slots:
         self.raise_slot(year, RaiseSlot(0, entry.dataset, key, entry.evidence))
 
     def raise_slot(self, year: int, command: RaiseSlot) -> None:
-        """Apply RaiseSlot in the open year. Each command is one overrun."""
+        """Apply RaiseSlot in the open year, and count it."""
         self._store.execute("DELETE FROM slots WHERE year < ?", (year,))
         self._store.execute(
             "INSERT INTO slots VALUES (?1, ?2, ?3, ?4, 1) ON CONFLICT DO UPDATE"
