@@ -8,7 +8,7 @@ import mmap
 import threading
 import time
 import weakref
-from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +26,7 @@ from riverbend.engine.compiled.object_files import (
 )
 from riverbend.engine.compiled.operators.scans import NullCode, StepCount, StoredArray
 from riverbend.engine.compiled.program import (
+    DRIVER_NAME,
     MAX_VECTOR_SCRATCH_BYTES,
     Kernel,
     Program,
@@ -44,11 +45,11 @@ from riverbend.storage.tiles.tile_set import (
     TileSet,
 )
 
-# Runs that share a pass take turns on blocks of this many steps, which stay in the cache. A lone
-# run returns to Python after longer blocks, so that signal handlers run.
-SHARED_BLOCK_STEP_COUNT, _LONE_BLOCK_STEP_COUNT = 2048, 32768
-# It keeps the GIL, which is cheaper than releasing it for one block.
-_KernelType = ctypes.PYFUNCTYPE(None, *[ctypes.c_int64] * 7)
+# Runs that share a pass take turns on blocks of this many steps, which stay in the cache.
+SHARED_BLOCK_STEP_COUNT = 512
+# Native code returns to Python after this many steps of one run, so that signal handlers run.
+_CALL_STEP_COUNT = 1 << 16
+_DriverType = ctypes.CFUNCTYPE(None, *[ctypes.c_int64] * 4)
 _resolvers = weakref.WeakKeyDictionary[Snapshot, Resolver]()
 _thread_state = threading.local()
 
@@ -97,7 +98,8 @@ class CompiledStatistic:
     ) -> None:
         self.plan, self.snapshot, self.kernels = plan, snapshot, program.kernels
         self._code = LoadedCode(object_code)
-        self.functions = [_KernelType(self._code.get_address(x.name)) for x in self.kernels]
+        self.addresses = [self._code.get_address(kernel.name) for kernel in self.kernels]
+        self.scan_blocks = _DriverType(self._code.get_address(DRIVER_NAME))
         # The columns that the kernels read, by table, and the layouts in which a run may read them.
         self.columns = _list_read_columns(self.kernels)
         self.partition, self.layouts = derive_partition(plan, snapshot.schema)
@@ -176,9 +178,9 @@ class BoundRun:
         first, *others = map(Kernel.read_values, self.statistic.kernels, self._totals)
         return sum(others, first)
 
-    def prepare_calls(self, tile_set: TileSet, region: str) -> list[Callable[..., None]]:
-        """Return functions that add a range of the tiles in region, until the next such call."""
-        statistic, calls, min_step_count = self.statistic, list[Callable[..., None]](), 0
+    def prepare_calls(self, tile_set: TileSet, region: str) -> list[tuple[int, ...]]:
+        """Return the calls of scan_blocks for a region. They are valid until the next such call."""
+        statistic, calls, min_step_count = self.statistic, list[tuple[int, ...]](), 0
         self._array_lists = []
         for kernel in statistic.list_kernels(region):
             index = statistic.kernels.index(kernel)
@@ -188,7 +190,7 @@ class BoundRun:
             self._array_lists.append(np.array(arrays, np.uint64))
             buffers = self._array_lists[-1], self._arguments[index], self._totals[index]
             addresses = *map(_get_address, buffers), get_scratch_address(kernel)
-            calls.append(functools.partial(statistic.functions[index], *addresses, min_step_count))
+            calls.append((statistic.addresses[index], *addresses, min_step_count))
             min_step_count = kernel.max_step_count + 1
         return calls
 
@@ -234,10 +236,16 @@ def scan_morsels(
         if pads_heavy_tiles and morsel.region == "heavy":
             step_seconds = sum(run.statistic.heavy_step_seconds for run in group)
             end_time = time.thread_time() + tile_set.get_heavy_capacity() * step_seconds
-        step_count = SHARED_BLOCK_STEP_COUNT if group[1:] else _LONE_BLOCK_STEP_COUNT
-        for first, end in list_blocks(tile_set, partition, morsel, step_count):
-            for call in calls:
-                call(first, end)
+        step_count = SHARED_BLOCK_STEP_COUNT if group[1:] else _CALL_STEP_COUNT
+        blocks = np.array(list_blocks(tile_set, partition, morsel, step_count), np.int64)
+        count, table = (
+            max(_CALL_STEP_COUNT // step_count // len(group), 1),
+            np.array(calls, np.int64),
+        )
+        for piece in (blocks[first:][:count] for first in range(0, len(blocks), count)):
+            group[0].statistic.scan_blocks(
+                _get_address(table), len(table), _get_address(piece), len(piece)
+            )
         while end_time and time.thread_time() < end_time:
             pass
 

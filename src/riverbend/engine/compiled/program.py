@@ -7,13 +7,22 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from riverbend.engine.compiled.ir.control import ZERO, Scalar, branch_if, loop_over
+from riverbend.engine.compiled.ir.control import (
+    ZERO,
+    Scalar,
+    branch_if,
+    compute_address,
+    load_scalar,
+    loop_over,
+)
 from riverbend.engine.compiled.ir.function import (
     Function,
     InstructionSet,
     ScratchLimitError,
     UnsupportedPlanError,
     activate_function,
+    append_line,
+    emit_effect,
 )
 from riverbend.engine.compiled.operators.aggregation import AggregationCompiler
 from riverbend.engine.compiled.operators.scans import TileReader
@@ -32,6 +41,7 @@ MAX_VECTOR_SCRATCH_BYTES = 128 << 20
 CYCLE_SECONDS = 1 / 2.5e9
 # The tiles of a class differ in height by at most this share; see storage/tiles/arrangement.py.
 _CLASS_WIDTH = 1 / 8
+DRIVER_NAME = "scan_blocks"
 _POINTERS = ("arrays", "arguments", "totals", "scratch")
 _INTEGERS = ("min_step_count", "first_tile", "end_tile")
 _MODULE_SUFFIX = """
@@ -138,6 +148,28 @@ def _emit_kernel(
     return kernel, f"{header} {{\n{function.render_body()}\nret void\n}}"
 
 
+def _emit_driver() -> str:
+    """Return the function that gives each block of tiles to each of some calls in turn.
+
+    A call is a kernel's address and all its arguments but the last two, which are a block.
+    """
+    function, field_count = Function("portable", 1, 0), len(_POINTERS) + len(_INTEGERS) - 1
+    with activate_function(function), loop_over(Scalar("%block_count"), 0) as block:
+        tiles = [load_scalar(compute_address("%blocks", block * 2 + x, 8)) for x in (0, 1)]
+        with loop_over(Scalar("%call_count"), 0) as call:
+            indexes = (call * field_count + index for index in range(field_count))
+            *pointers, last = (compute_address("%calls", index, 8) for index in indexes)
+            kernel, *arguments = (emit_effect(f"load ptr, ptr {item}", 0) for item in pointers)
+            integers = (f"i64 {item}" for item in (load_scalar(last), *tiles))
+            append_line(
+                f"call void {kernel}({', '.join([*map('ptr {}'.format, arguments), *integers])})"
+            )
+    header = (
+        f"define void @{DRIVER_NAME}(ptr %calls, i64 %call_count, ptr %blocks, i64 %block_count)"
+    )
+    return f"{header} #0 {{\n{function.render_body()}\nret void\n}}"
+
+
 def emit_program(
     plan: Plan,
     domains: Mapping[str, ParameterDomain],
@@ -178,4 +210,6 @@ def emit_program(
             add_kernel((LANE_COUNT, row_limit), (1, row_limit))
     if not kernels or kernels[-1].max_step_count < row_limit:
         raise UnsupportedPlanError(f"one patient may need over {MAX_PATIENT_BYTES} bytes")
-    return Program("\n".join([*sources, *declarations.values(), _MODULE_SUFFIX]), kernels)
+    return Program(
+        "\n".join([*sources, _emit_driver(), *declarations.values(), _MODULE_SUFFIX]), kernels
+    )
