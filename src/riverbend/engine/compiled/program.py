@@ -178,7 +178,8 @@ def emit_program(
 ) -> Program:
     """Return the IR for any parameters within domains, or raise UnsupportedPlanError.
 
-    Of snapshot, it reads only the schema, the importer's version and the widths of the codes.
+    Of snapshot, it reads only the schema, the importer's version, the widths of the codes, and
+    the power of 2 above each dictionary's size.
     """
     if plan.duckdb_reason:
         raise UnsupportedPlanError("DuckDB executes the plan")

@@ -18,8 +18,8 @@ _Item = TypeVar("_Item")
 _MAX_CACHED_ENTRY_COUNT = 1 << 21
 # What a cached result costs beside its entries.
 _RESULT_ENTRY_COUNT = 32
-# The time of one pass over a list in Python, for each entry.
-_DEFAULT_TEXT_SECONDS = 2e-7
+# The time of one pass over a list in Python, and of a few over an array, for each entry.
+_DEFAULT_TEXT_SECONDS, ARRAY_TEXT_SECONDS = 1e-7, 1e-8
 _text_seconds: dict[object, float] = {len: 0}
 # By table and column.
 StoredTexts = Mapping[tuple[str, str], Sequence[str]]

@@ -67,11 +67,15 @@ class Function:
         self._max_scratch_bytes = max_scratch_bytes
         self._counter = itertools.count()
 
-    def create_name(self, prefix: str) -> str:
-        """Return a new name of a value or a block."""
+    def create_number(self) -> int:
+        """Return a number above all earlier ones."""
         if (number := next(self._counter)) > _MAX_NAME_COUNT:
             raise UnsupportedPlanError(f"a kernel has over {_MAX_NAME_COUNT} instructions")
-        return f"{prefix}{number}"
+        return number
+
+    def create_name(self, prefix: str) -> str:
+        """Return a new name of a value or a block."""
+        return f"{prefix}{self.create_number()}"
 
     def reserve_scratch(self, byte_count: int) -> int:
         """Return the offset of a new array. An unused page follows it, for tests to protect."""
@@ -161,6 +165,31 @@ def _redirect_lines(lines: Lines, scopes: list[dict[Hashable, Any]]) -> Iterator
     function.lines, function.scopes, function.frequency = lines, scopes, 0
     yield
     function.lines, function.scopes, function.frequency = saved
+
+
+class Anchor:
+    """A position to which code can be added later, from any block that it dominates."""
+
+    def __init__(self) -> None:
+        function = get_function()
+        self._lines: Lines = []
+        self._scope: dict[Hashable, Any] = {}
+        self._cost = function.frequency, function.depends_on_values
+        # Of two anchors that dominate a block, the one with the greater number is the later.
+        self.number = function.create_number()
+        function.lines.append(self._lines)
+
+    def emit_here(self, key: Hashable, compute: Callable[[], _Result]) -> _Result:
+        """Return compute(), whose code is emitted at the anchor, once for each key."""
+        function = get_function()
+        if function.is_discarding:
+            return memoize(key, compute)
+        saved = function.depends_on_values
+        with _redirect_lines(self._lines, [self._scope]):
+            function.frequency, function.depends_on_values = self._cost
+            result = memoize(key, compute)
+        function.depends_on_values = saved
+        return result
 
 
 def emit_in_entry() -> contextlib.AbstractContextManager[None]:

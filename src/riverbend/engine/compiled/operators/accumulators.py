@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from riverbend.engine.compiled.ir.function import apply_operation, get_bit_count
+from riverbend.engine.compiled.ir.function import apply_operation, get_bit_count, memoize
 from riverbend.engine.compiled.ir.masks import TRUE, Mask
 from riverbend.engine.compiled.ir.memory import MaskRegister, Register, create_integer_register
 from riverbend.engine.compiled.ir.packing import Codec, Packing, test_words_less
@@ -142,7 +142,7 @@ class _Extreme(Accumulator):
 
 class _First(Accumulator):
     def _create_registers(self, rows: Rows, row: Row) -> None:
-        keys, self._words = self._aggregate.order_by, []
+        keys, self._words, self._row = self._aggregate.order_by, [], row
         if not (rows.is_ordered and follows_row_order(keys, row)):
             keys = keys if rows.is_ordered else (*keys, SortKey(RANK))
             codecs = create_codecs(keys, row)
@@ -151,10 +151,16 @@ class _First(Accumulator):
         self._registers = [Register(value) for value in (self._value, *self._words)]
 
     def _update_registers(self) -> None:
+        # All firsts of the same rows in the same order share one comparison.
+        key = "first", self._row, self._mask, *(word.operand for word in self._words)
+        self._registers[0].write_value(self._value, memoize(key, self._update_words))
+
+    def _update_words(self) -> Mask:
         best_words = [register.read_value() for register in self._registers[1:]]
         is_better = ~self._has_rows.read_mask() | test_words_less(self._words, best_words)
-        for register, value in zip(self._registers, (self._value, *self._words), strict=True):
-            register.write_value(value, self._mask & is_better)
+        for register, word in zip(self._registers[1:], self._words, strict=True):
+            register.write_value(word, self._mask & is_better)
+        return self._mask & is_better
 
 
 class EdgeAccumulator(Accumulator):

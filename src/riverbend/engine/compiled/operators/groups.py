@@ -15,7 +15,6 @@ from riverbend.engine.compiled.operators.rows import (
     Rows,
     RowWriter,
     create_single_rows,
-    evaluate_columns,
     list_variables,
 )
 from riverbend.engine.compiled.operators.sorting import ChangeDetector, is_sorted_by, sort_rows
@@ -131,8 +130,7 @@ def group_rows(
     else:
         groups = replace(_reduce_runs(rows, nodes, simple), is_ordered=is_ordered)
     results |= {key.output: partial(_read_key, key.expression) for key in keys}
-    groups = groups.define_columns(results)
-    return groups if not groups.is_single else evaluate_columns(groups, list(results))
+    return groups.define_columns(results)
 
 
 def compute_aggregates(rows: Rows, aggregates: Sequence[Aggregate]) -> dict[Expression, Value]:

@@ -28,7 +28,12 @@ from riverbend.engine.compiled.operators.searched_joins import (
     search_matches,
     split_aggregates,
 )
-from riverbend.engine.compiled.scalars.expressions import Row, evaluate
+from riverbend.engine.compiled.scalars.expressions import (
+    ColumnReader,
+    InvariantReader,
+    Row,
+    evaluate,
+)
 from riverbend.model.expressions import BOOLEAN, Column, Expression
 from riverbend.model.relations import Aggregate, Join
 
@@ -44,7 +49,11 @@ def _detach_columns(row: Row, mask: Mask | None = None) -> Row:
     """Return the row's own columns for another row order. They are NULL outside mask."""
     nodes = (node for node in row.columns if isinstance(node, Column))
     nodes = (node for node in nodes if node not in (RANK, STEP, ORDINAL))
-    return Row(row.mask, {node: partial(_read_unordered, node, row, mask) for node in nodes})
+    readers = dict[Expression, ColumnReader]((node, row.columns[node]) for node in nodes)
+    for node, reader in readers.items():
+        if mask or not isinstance(reader, InvariantReader):
+            readers[node] = partial(_read_unordered, node, row, mask)
+    return Row(row.mask, readers)
 
 
 def _pair_rows(left: Row, candidates: Rows, conditions: Sequence[Expression]) -> Rows:

@@ -3,12 +3,11 @@
 import math
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
-from functools import partial
 
 from riverbend.engine.compiled.ir.control import ZERO, Scalar
 from riverbend.engine.compiled.ir.function import get_function
 from riverbend.engine.compiled.ir.masks import FALSE, TRUE
-from riverbend.engine.compiled.ir.values import Value, broadcast_scalar, choose_element
+from riverbend.engine.compiled.ir.values import Value, broadcast_scalar, choose_element, to_value
 from riverbend.engine.compiled.operators.constant_tables import ConstantTable, find_candidates
 from riverbend.engine.compiled.operators.groups import group_rows, list_aggregate_inputs
 from riverbend.engine.compiled.operators.joins import join_rows
@@ -19,16 +18,17 @@ from riverbend.engine.compiled.operators.rows import (
     Rows,
     RowWriter,
     compact_rows,
-    evaluate_columns,
+    create_single_rows,
     list_columns,
 )
 from riverbend.engine.compiled.operators.searched_joins import JoinSides
 from riverbend.engine.compiled.operators.sorting import order_rows
-from riverbend.engine.compiled.operators.windows import apply_window, depends_on_ties
-from riverbend.engine.compiled.scalars.expressions import evaluate
+from riverbend.engine.compiled.operators.windows import apply_window, depends_on_ties, to_aggregate
+from riverbend.engine.compiled.scalars.expressions import create_reader, evaluate
 from riverbend.engine.compiled.scalars.texts import merge_dictionaries, recode_text
-from riverbend.model.expressions import Expression, Operation
+from riverbend.model.expressions import BOOLEAN, Column, Expression, Operation, Operator
 from riverbend.model.relations import (
+    Aggregate,
     Filter,
     Group,
     Join,
@@ -38,11 +38,14 @@ from riverbend.model.relations import (
     UnionAll,
     Values,
     Window,
+    WindowFunction,
     get_columns,
 )
-from riverbend.query.builders import split_connective
+from riverbend.query.builders import ONE, split_connective
 from riverbend.query.limits import MAX_PATIENT_RELATION_ROWS
 from riverbend.query.rewriting import list_expressions
+
+_FIRST_ROW_OPERATORS: tuple[Operator, ...] = ("equal", "less_equal")
 
 
 def _select_columns(relation: Relation, *nodes: Expression | None) -> list[Expression]:
@@ -62,6 +65,10 @@ class RelationCompiler:
 
     def lower_relation(self, node: Relation, needed: Needed) -> Rows:
         """Return the rows of node, with at least the columns needed."""
+        rows = self._lower_node(node, needed)
+        return create_single_rows(rows.read_row(ZERO)) if rows.is_single else rows
+
+    def _lower_node(self, node: Relation, needed: Needed) -> Rows:
         match node:
             case Scan():
                 return self._scan_rows(node)
@@ -96,18 +103,36 @@ class RelationCompiler:
         return RelationCompiler(scan_rows, self._pair_limits)._lower_input(relation, *nodes)
 
     def _lower_filter(self, node: Filter, needed: Needed) -> Rows:
-        rows = self._lower_input(node.input, node.condition, *needed)
         conditions = split_connective("and", node.condition)
+        if first_test := _find_first_row_test(node.input, conditions):
+            assert isinstance(node.input, Window)
+            conditions.remove(first_test)
+            return self._select_first_row(node.input, [*conditions, *needed]).filter_rows(
+                conditions
+            )
+        rows = self._lower_input(node.input, node.condition, *needed)
         # A test for some codes of a large vocabulary runs first, and later code skips empty steps.
         if selective := [item for item in conditions if _is_selective(item, rows)]:
             rows = compact_rows(rows.filter_rows(selective))
         return rows.filter_rows([item for item in conditions if item not in selective])
 
+    def _select_first_row(self, node: Window, needed: Needed) -> Rows:
+        """Return the row that node numbers 1, without a sort."""
+        columns = [x for x in _select_columns(node.input, *needed) if x != RANK]
+        firsts = [
+            Aggregate(x, "first", x, None, node.order_by) for x in columns if isinstance(x, Column)
+        ]
+        rows = group_rows(self._lower_input(node.input, *list_aggregate_inputs(firsts)), (), firsts)
+        return rows.define_columns({node.functions[0].output: lambda _: to_value(1)})
+
     def _lower_project(self, node: Project, needed: Needed) -> Rows:
         definitions = {x.output: x.expression for x in node.definitions if x.output in needed}
         rows = self._lower_input(node.input, *definitions.values(), *needed)
-        rows = rows.define_columns({x: partial(evaluate, item) for x, item in definitions.items()})
-        return evaluate_columns(rows, list(definitions)) if rows.is_single else rows
+        return rows.map_rows(
+            lambda row: row.add_readers(
+                {x: create_reader(item, row) for x, item in definitions.items()}
+            )
+        )
 
     def _lower_group(self, node: Group, needed: Needed) -> Rows:
         aggregates = [item for item in node.aggregates if item.output in needed]
@@ -123,7 +148,18 @@ class RelationCompiler:
         inputs = [*list_expressions(node), *[RANK] * any(map(depends_on_ties, functions))]
         rows = self._lower_input(node.input, *inputs, *needed)
         kept = _select_columns(node.input, *needed)
-        return apply_window(rows, node.partition_by, node.order_by, functions, kept)
+        totals = [item for item in functions if not node.partition_by and _is_total(item)]
+        if others := [item for item in functions if item not in totals]:
+            kept += list_aggregate_inputs(list(map(to_aggregate, totals)))
+            rows = apply_window(rows, node.partition_by, node.order_by, others, kept)
+        if not totals:
+            return rows
+        rows = compact_rows(rows)
+        group = group_rows(rows, (), list(map(to_aggregate, totals))).read_row(ZERO)
+        readers = create_single_rows(group).read_row(ZERO).columns
+        return rows.map_rows(
+            lambda row: row.add_readers({x.output: readers[x.output] for x in totals})
+        )
 
     def _lower_join(self, node: Join, needed: Needed) -> Rows:
         conditions = split_connective("and", node.condition)
@@ -178,6 +214,21 @@ class RelationCompiler:
                     columns[RANK] = columns[ORDINAL] * max_count + position
                 writer.append_step(row.mask, columns)
         return replace(writer.finish_rows(), is_ordered=RANK not in needed)
+
+
+def _is_total(function: WindowFunction) -> bool:
+    """Tell whether function is an aggregate of its whole partition, in any order."""
+    is_aggregate = function.function in ("count", "count_distinct", "sum", "min", "max")
+    return is_aggregate and function.frame.start is function.frame.end is None
+
+
+def _find_first_row_test(node: Relation, conditions: Sequence[Expression]) -> Expression | None:
+    """Return the one of conditions that keeps only the first row of each patient in a window."""
+    if not isinstance(node, Window) or node.partition_by or len(node.functions) > 1:
+        return None
+    (function,) = node.functions
+    tests = (Operation(name, (function.output, ONE), BOOLEAN) for name in _FIRST_ROW_OPERATORS)
+    return next((x for x in tests if x in conditions and function.function == "row_number"), None)
 
 
 def _unite_types(values: Sequence[Value]) -> Value:

@@ -14,12 +14,13 @@ from riverbend.engine.compiled.ir.control import (
     loop_over,
     open_preheader,
 )
-from riverbend.engine.compiled.ir.function import discard_lines
+from riverbend.engine.compiled.ir.function import Anchor, discard_lines
 from riverbend.engine.compiled.ir.masks import Mask, intersect_masks
 from riverbend.engine.compiled.ir.memory import IndexArray, ValueArray, VectorArray
 from riverbend.engine.compiled.ir.values import Value, broadcast_scalar, to_value
 from riverbend.engine.compiled.scalars.expressions import (
     ColumnReader,
+    InvariantReader,
     Row,
     evaluate,
     test_condition,
@@ -109,11 +110,17 @@ class Rows:
         return self.probe_row(lambda row: [evaluate(node, row) for node in nodes])
 
 
+def _read_unordered(node: Expression, row: Row) -> Value:
+    return evaluate(node, row).forget_order()
+
+
 def create_single_rows(row: Row) -> Rows:
-    """Return the relation that has only row."""
-    columns = {node: reader for node, reader in row.columns.items() if node not in (RANK, STEP)}
-    row = Row(row.mask, columns)
-    return Rows(ONE, 1, lambda _: row, is_single=True, is_dense=True)
+    """Return the relation that has only row. Its columns are computed here, once they are read."""
+    anchor, nodes = Anchor(), (node for node in row.columns if node not in (RANK, STEP))
+    readers = {
+        x: InvariantReader(partial(_read_unordered, x, row), anchor, row.mask) for x in nodes
+    }
+    return Rows(ONE, 1, lambda _: Row(row.mask, readers), is_single=True, is_dense=True)
 
 
 def test_conditions(conditions: Iterable[Expression], row: Row) -> Mask:
@@ -163,11 +170,6 @@ def compute_columns(
     return replace(
         rows, read_row=lambda step: rows.read_row(step).add_readers(results.list_readers(step))
     )
-
-
-def evaluate_columns(rows: Rows, nodes: Needed) -> Rows:
-    """Return rows with nodes computed now, once, and not wherever they are read."""
-    return compute_columns(rows, lambda row: {node: evaluate(node, row) for node in nodes})
 
 
 class RowWriter:

@@ -34,7 +34,6 @@ from riverbend.model.expressions import Expression
 from riverbend.model.relations import Scan
 from riverbend.model.tie_order import list_sort_columns
 from riverbend.query.functions import NOMINAL_DICTIONARY_SIZE
-from riverbend.query.limits import MAX_DICTIONARY_SIZE
 from riverbend.storage.format import StoredColumn, get_bit_width
 from riverbend.storage.snapshot import Snapshot
 from riverbend.storage.tiles.tile_set import (
@@ -48,6 +47,8 @@ from riverbend.storage.tiles.tile_set import (
 _PREFETCH_BYTES, _CACHE_LINE_BYTES = 2048, 64
 # One core's share of the memory bandwidth.
 _BYTES_PER_CYCLE = 4
+# All smaller dictionaries share one class of sizes.
+_MIN_DICTIONARY_BITS = 11
 _ELEMENTS: dict[int, Element] = {8: "i8", 16: "i16", 32: "i32", 64: "i64"}
 
 
@@ -71,6 +72,16 @@ class NullCode(NamedTuple):
 
     table: str
     column: str
+
+
+def _bound_value_count(stored: StoredColumn, is_text: bool) -> int:
+    """Return a bound of a private value_count, which changes only where that is a power of 2."""
+    if stored.plane_count:
+        return 1 << stored.plane_count
+    bit_count = get_bit_width(stored.value_count)
+    if is_text:
+        bit_count = min(bit_count, max(stored.value_count.bit_length(), _MIN_DICTIONARY_BITS))
+    return (1 << min(bit_count, 31)) - 1
 
 
 class TileReader:
@@ -155,11 +166,7 @@ class TileReader:
         if column.values:
             dictionary = Dictionary.create(derive_constant(stored.dictionary), 0, 0)
         elif column.type in ("text", "identifier"):
-            # Only the width of the codes may depend on the rows.
-            value_count = 2 ** (stored.plane_count or bit_width) - 1 + bool(stored.plane_count)
-            value_count = min(
-                value_count, MAX_DICTIONARY_SIZE if column.type == "text" else 2**31 - 1
-            )
+            value_count = _bound_value_count(stored, column.type == "text")
             code = pass_array_length(NullCode(schema.table, stored.name))
             null_code = broadcast_scalar(code, 0, value_count)
             if column.type == "text":

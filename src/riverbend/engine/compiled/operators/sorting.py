@@ -34,8 +34,9 @@ from riverbend.engine.compiled.scalars.expressions import Row, evaluate
 from riverbend.model.expressions import Expression
 from riverbend.model.relations import SortKey
 
-# Up to this many steps, an insertion network is faster, since it keeps one operand in registers.
-_MAX_INSERTION_STEP_COUNT = 16
+# If no lane has more records, insertion is faster. It keeps one operand in registers, and passes
+# only that many records. From the second step count on, it never costs more than a network can.
+_MAX_INSERTION_STEP_COUNT, _MIN_COSTLIER_STEP_COUNT = 16, 128
 
 
 class WordArrays:
@@ -72,23 +73,26 @@ class WordArrays:
         is_swapped = test_words_less(second[:count], first[:count])
         return select_words(is_swapped, second, first), select_words(is_swapped, first, second)
 
-    def sort_records(self, length: Scalar) -> None:
-        """Sort the first length records."""
-        is_long = self._max_step_count > _MAX_INSERTION_STEP_COUNT
-        with scale_frequency(not is_long), branch_if(length < _MAX_INSERTION_STEP_COUNT + 1):
-            self._sort_by_insertion(length)
-        if is_long:
-            with branch_if(length > _MAX_INSERTION_STEP_COUNT):
+    def sort_records(self, length: Scalar, count: Scalar) -> None:
+        """Sort length records, of which a lane has at most count. Only those are kept."""
+        is_short = count < _MAX_INSERTION_STEP_COUNT + 1
+        has_network = self._max_step_count > _MAX_INSERTION_STEP_COUNT
+        with scale_frequency(self._max_step_count < _MIN_COSTLIER_STEP_COUNT), branch_if(is_short):
+            self._sort_by_insertion(length, count)
+        if has_network:
+            with branch_if(is_short ^ 1):
                 self._sort_by_merge_exchange(length)
 
-    def _sort_by_insertion(self, length: Scalar) -> None:
+    def _sort_by_insertion(self, length: Scalar, count: Scalar) -> None:
         with loop_over(length, self._max_step_count) as last:
             words = self.load_words(last)
             with open_preheader():
                 carried = [Register(word) for word in words]
             for register, word in zip(carried, words, strict=True):
                 register.write_value(word)
-            with loop_over(last, self._max_step_count / 2) as step:
+            with loop_over(
+                last.limit(count), min(self._max_step_count, _MAX_INSERTION_STEP_COUNT)
+            ) as step:
                 pair = self.load_words(step), [register.read_value() for register in carried]
                 lesser, greater = self.order_words(*pair)
                 self.store_words(step, lesser)
@@ -175,8 +179,9 @@ def sort_rows(rows: Rows, keys: Sequence[SortKey], needed: Needed) -> Rows:
         length.write_count(step + row.mask.test_any())
         counter = create_integer_register(0, rows.max_step_count)
         counter.add_value(to_value(1), row.mask)
-    arrays.sort_records(length.read_count())
     counts = counter.read_value()
+    step_count = reduce_maximum(counts).limit(rows.max_step_count)
+    arrays.sort_records(length.read_count(), step_count)
 
     def read_column(step: Scalar, index: int) -> Value:
         return record.unpack_value(arrays.load_word(step, record.get_word_index(index)), index)
@@ -185,7 +190,7 @@ def sort_rows(rows: Rows, keys: Sequence[SortKey], needed: Needed) -> Rows:
         mask = broadcast_scalar(step, 0, rows.max_step_count) < counts
         return Row(mask, {node: partial(read_column, step, i) for i, node in enumerate(nodes)})
 
-    step_count, is_ordered = reduce_maximum(counts), tuple(keys) == (SortKey(RANK),)
+    is_ordered = tuple(keys) == (SortKey(RANK),)
     flags = {"is_ordered": is_ordered, "is_compact": True, "is_dense": True}
     return Rows(step_count, rows.max_step_count, read_row, sorted_by=tuple(keys), **flags)
 

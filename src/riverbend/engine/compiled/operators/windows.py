@@ -5,13 +5,18 @@ Any other frame becomes a range of steps, over which operators/ranges.py aggrega
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
-from functools import partial
+from functools import partial, reduce
 
 from riverbend.engine.compiled.ir.control import Scalar
-from riverbend.engine.compiled.ir.masks import FALSE, Mask
+from riverbend.engine.compiled.ir.masks import FALSE, TRUE, Mask, unite_masks
 from riverbend.engine.compiled.ir.memory import Register, create_integer_register
-from riverbend.engine.compiled.ir.values import Value, to_value
-from riverbend.engine.compiled.operators.accumulators import EdgeAccumulator, create_accumulator
+from riverbend.engine.compiled.ir.values import Value, select_value, to_value
+from riverbend.engine.compiled.operators.accumulators import (
+    EdgeAccumulator,
+    create_accumulator,
+    join_sums,
+    split_addend,
+)
 from riverbend.engine.compiled.operators.frames import PREVIOUS_STEP, aggregate_frames
 from riverbend.engine.compiled.operators.rows import (
     RANK,
@@ -27,12 +32,14 @@ from riverbend.engine.compiled.scalars.expressions import (
     Row,
     coalesce_values,
     evaluate,
+    skip_nulls,
     test_condition,
 )
 from riverbend.model.expressions import INTEGER, Column, Constant, Expression
 from riverbend.model.relations import Aggregate, SortKey, WindowFunction
 
-_MAX_REGISTER_SHIFT = 4
+_MAX_REGISTER_SHIFT = 8
+_COMBINATIONS = ("count", "sum", "min", "max")
 _RANKING_FUNCTIONS = ("row_number", "rank", "dense_rank")
 # Computes one column within a pass, from the row and a function that detects changes of keys.
 _Step = Callable[[Row, Callable[[Sequence[Expression]], Mask]], Value]
@@ -40,6 +47,15 @@ _Step = Callable[[Row, Callable[[Sequence[Expression]], Mask]], Value]
 
 def _get_offset(node: Expression | None) -> int | None:
     return node.value if isinstance(node, Constant) and isinstance(node.value, int) else None
+
+
+def _list_register_offsets(function: WindowFunction) -> range:
+    """Return the offsets of a short frame on one side of the current row, or else none."""
+    start, end = _get_offset(function.frame.start), _get_offset(function.frame.end)
+    if function.frame.unit != "rows" or start is None or end is None or start < 0 < end:
+        return range(0)
+    is_short = max(-start, end) <= _MAX_REGISTER_SHIFT
+    return range(start, end + 1) if is_short and function.function in _COMBINATIONS else range(0)
 
 
 def _find_direction(function: WindowFunction) -> int:
@@ -50,9 +66,11 @@ def _find_direction(function: WindowFunction) -> int:
         offset = _get_offset(function.offset) or 0
         return (offset < 0) - (offset > 0) if abs(offset) <= _MAX_REGISTER_SHIFT else 0
     frame = function.frame
+    if offsets := _list_register_offsets(function):
+        return 1 if offsets[-1] <= 0 else -1
     for direction, near, far in ((1, frame.end, frame.start), (-1, frame.start, frame.end)):
-        offsets = (0, -direction) if frame.unit == "rows" else (0,)
-        if far is None and (near is None or _get_offset(near) in offsets):
+        near_offsets = (0, -direction) if frame.unit == "rows" else (0,)
+        if far is None and (near is None or _get_offset(near) in near_offsets):
             return 0 if function.function == "count_distinct" else direction
     return 0
 
@@ -95,6 +113,8 @@ class _Passes:
             self._steps[0][output] = partial(self._number_rows, function.function)
         elif function.function == "shift":
             self._steps[pass_index][output] = partial(self._shift_values, function)
+        elif _list_register_offsets(function):
+            self._steps[pass_index][output] = partial(self._combine_values, function)
         else:
             self._steps[pass_index][output] = partial(self._accumulate_rows, function, direction)
             is_whole = frame.start is frame.end is None
@@ -130,14 +150,39 @@ class _Passes:
         self, function: WindowFunction, row: Row, detect: Callable[..., Mask]
     ) -> Value:
         assert function.argument
-        value = evaluate(function.argument, row)
-        for _ in range(abs(_get_offset(function.offset) or 0)):
+        count = abs(_get_offset(function.offset) or 0)
+        return self._list_earlier_values(evaluate(function.argument, row), count, row, detect)[-1]
+
+    def _list_earlier_values(
+        self, value: Value, count: int, row: Row, detect: Callable[..., Mask]
+    ) -> list[Value]:
+        """Return value, and its values in the previous count rows of the pass's partition."""
+        values = [value]
+        for _ in range(count):
             register = Register(value.with_validity(FALSE))
             register.reset_lanes(detect(self._partition))
-            earlier = register.read_value()
-            register.write_value(value, row.mask)
-            value = earlier
-        return value
+            values.append(register.read_value())
+            register.write_value(values[-2], row.mask)
+        return values
+
+    def _combine_values(
+        self, function: WindowFunction, row: Row, detect: Callable[..., Mask]
+    ) -> Value:
+        distances = list(map(abs, _list_register_offsets(function)))
+        value = evaluate(function.argument, row) if function.argument else to_value(1)
+        value = value.mask_lanes(test_condition(function.condition, row))
+        earlier = self._list_earlier_values(value, max(distances), row, detect)
+        values = [earlier[distance] for distance in distances]
+        if function.function in ("min", "max"):
+            name = "least" if function.function == "min" else "greatest"
+            return reduce(partial(skip_nulls, name), values).forget_order()
+        addends = (
+            split_addend(select_value(x.valid, x.with_validity(TRUE), 0), len(values))
+            for x in values
+        )
+        total = join_sums([reduce(Value.__add__, parts) for parts in zip(*addends, strict=True)])
+        has_value = unite_masks(item.valid for item in values)
+        return total.forget_order().mask_lanes(has_value if function.function == "sum" else TRUE)
 
     def _accumulate_rows(
         self, function: WindowFunction, direction: int, row: Row, detect: Callable[..., Mask]

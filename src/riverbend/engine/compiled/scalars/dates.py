@@ -30,7 +30,7 @@ def _count_days(year: int, month: int) -> int:
     return (datetime.date(year, month, 1) - EPOCH).days
 
 
-def _count_months(date: datetime.date) -> int:
+def _number_month(date: datetime.date) -> int:
     return 12 * date.year + date.month - 1
 
 
@@ -48,8 +48,13 @@ def _split_date(date: Value) -> tuple[Value, Value]:
     # Years start in March, after which five months have 153 days.
     fifth_days = quarter_days % _LEAP_CYCLE_DAYS // 4 * 5 + 2
     months = years * 12 + (fifth_days // 153 + 2)
-    months = months.with_range(_count_months(first), _count_months(last))
+    months = months.with_range(_number_month(first), _number_month(last))
     return replace(months, is_sorted=date.is_sorted), fifth_days % 153 // 5
+
+
+def count_months(date: Value) -> Value:
+    """Return the months since January of the year 0."""
+    return _split_date(date)[0]
 
 
 def _find_month_start(months: Value) -> Value:
@@ -103,7 +108,7 @@ def truncate_date(part: str, date: Value) -> Value:
 
 
 def _restrict_months(months: Value) -> Value:
-    return restrict_range(months, *map(_count_months, (datetime.date.min, datetime.date.max)))
+    return restrict_range(months, *map(_number_month, (datetime.date.min, datetime.date.max)))
 
 
 def find_last_day(date: Value) -> Value:

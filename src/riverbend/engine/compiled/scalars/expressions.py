@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 from typing import Any
 
 from riverbend.engine.compiled.ir.derived import Derived
-from riverbend.engine.compiled.ir.function import UnsupportedPlanError, memoize
+from riverbend.engine.compiled.ir.function import Anchor, UnsupportedPlanError, memoize
 from riverbend.engine.compiled.ir.masks import TRUE, Mask, intersect_masks, unite_masks
 from riverbend.engine.compiled.ir.packing import to_integer
 from riverbend.engine.compiled.ir.values import (
@@ -106,15 +106,40 @@ class Row:
         return Row(self.mask & mask, self.columns)
 
 
+@dataclass(frozen=True, eq=False)
+class InvariantReader:
+    """A column that does not change after anchor. It is only read in lanes of mask."""
+
+    compute: ColumnReader
+    anchor: Anchor
+    mask: Mask
+
+    def __call__(self) -> Value:
+        return self.anchor.emit_here(self, self.compute)
+
+
+def create_reader(node: Expression, row: Row) -> ColumnReader:
+    """Return the reader of node. If all its columns are invariant, it is computed outside loops."""
+    readers = {column: row.columns.get(column) for column in find_leaves(node).columns}
+    invariants = [item for item in readers.values() if isinstance(item, InvariantReader)]
+    if isinstance(node, Column) or node in row.columns:
+        return row.columns[node]
+    if not invariants or len(invariants) < len(readers):
+        return functools.partial(memoize, (row, node), lambda: _lower_expression(node, row))
+    last = max(invariants, key=lambda reader: reader.anchor.number)
+    source = Row(last.mask, dict(zip(readers, invariants, strict=True)))
+    key, compute = (node, *invariants), functools.partial(_lower_expression, node, source)
+    return InvariantReader(functools.partial(memoize, key, compute), last.anchor, last.mask)
+
+
 def _hold_value(value: Value) -> ColumnReader:
     return lambda: value
 
 
 def evaluate(node: Expression, row: Row) -> Value:
     """Return the value of node in the lanes of row."""
-    if isinstance(node, Column) or node in row.columns:
-        return memoize(row.columns[node], row.columns[node])
-    return memoize((row, node), lambda: _lower_expression(node, row))
+    reader = create_reader(node, row)
+    return memoize(reader, reader) if node in row.columns else reader()
 
 
 def test_condition(node: Expression | None, row: Row) -> Mask:
@@ -161,13 +186,15 @@ def _tabulate_whole(node: Operation | Call, row: Row) -> Value | None:
     columns, parameters = find_leaves(node)
     if len(columns) != 1 or parameters:
         return None
-    if not _needs_table(node):
-        if node.type.kind == "double" or not _has_doubles(node):
-            return None
-        source = evaluate(columns[0], row)
-        if source.dictionary or source.high - source.low >= _MAX_TABULATED_RANGE:
-            return None
-    return tabulate_expression(node, {columns[0]: evaluate(columns[0], row)})
+    if not (_needs_table(node) or (node.type.kind != "double" and _has_doubles(node))):
+        return None
+    source = evaluate(columns[0], row)
+    if source.dictionary and source.dictionary.texts.is_private:
+        # The numbers of such a table would have the range of their type.
+        is_tabulated = _needs_table(node) and node.type.kind in ("boolean", "text")
+    else:
+        is_tabulated = _needs_table(node) or source.high - source.low < _MAX_TABULATED_RANGE
+    return tabulate_expression(node, {columns[0]: source}) if is_tabulated else None
 
 
 def _tabulate_call(node: Operation | Call, row: Row) -> Value:
@@ -241,7 +268,7 @@ def _apply_operator(name: str, values: list[Value]) -> Value:
         return replace(
             compute_maximum(value, zero - value), low=max(value.low, -value.high, zero.low)
         )
-    return functools.reduce(functools.partial(_skip_nulls, name), values)
+    return functools.reduce(functools.partial(skip_nulls, name), values)
 
 
 def coalesce_values(first: Value, second: Value) -> Value:
@@ -250,7 +277,8 @@ def coalesce_values(first: Value, second: Value) -> Value:
     return result.with_validity(first.valid | second.valid)
 
 
-def _skip_nulls(name: str, left: Value, right: Value) -> Value:
+def skip_nulls(name: str, left: Value, right: Value) -> Value:
+    """Apply coalesce, least or greatest."""
     if name == "coalesce":
         return coalesce_values(left, right)
     compute = compute_minimum if name == "least" else compute_maximum

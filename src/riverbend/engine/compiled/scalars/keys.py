@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from riverbend.engine.compiled.ir.derived import Derived
+from riverbend.engine.compiled.ir.function import get_function
 from riverbend.engine.compiled.ir.inputs import pass_number
 from riverbend.engine.compiled.ir.masks import FALSE, TRUE
 from riverbend.engine.compiled.ir.packing import to_integer
@@ -21,7 +22,7 @@ from riverbend.engine.compiled.ir.values import (
 from riverbend.engine.compiled.scalars.lookups import Ranges, find_index, get_range_field, look_up
 from riverbend.engine.compiled.scalars.text_tests import find_text_ranges
 
-# Testing this many ranges of codes takes as long as one gather.
+# Testing this many ranges of codes takes as long as one gather, or four lookups by permutation.
 _MAX_TESTED_RANGE_COUNT = 32
 
 
@@ -44,7 +45,8 @@ def _find_text(value: Value, items: Derived[Any], max_count: int, length: int | 
     assert value.dictionary
     texts, max_size = value.dictionary.texts, value.dictionary.max_size
     ranges = Derived(find_text_ranges, texts, length, "in", items)
-    if texts.is_static or max_count > _MAX_TESTED_RANGE_COUNT:
+    has_permutations = get_function().instruction_set == "avx512" and max_size < 2**12
+    if texts.is_static or max_count > _MAX_TESTED_RANGE_COUNT // (4 if has_permutations else 1):
         table = Derived(_index_ranges, ranges, Derived(len, texts), max_count)
         return look_up(value, table, 0, max_count)
     index = to_value(max_count)

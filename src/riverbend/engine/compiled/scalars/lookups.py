@@ -20,7 +20,7 @@ from riverbend.engine.compiled.ir.control import (
     open_preheader,
     scale_frequency,
 )
-from riverbend.engine.compiled.ir.derived import Derived
+from riverbend.engine.compiled.ir.derived import ARRAY_TEXT_SECONDS, Derived, declare_text_seconds
 from riverbend.engine.compiled.ir.function import (
     Element,
     apply_operation,
@@ -47,7 +47,7 @@ Ranges = Sequence[tuple[int, int]]
 _MAX_UNROLLED_RANGE_COUNT, _MAX_LOOPED_RANGE_COUNT = 6, 48
 _MAX_PIECE_COUNT, _MAX_STATIC_TABLE_LENGTH = 24, 2**17
 # AVX-512 reads any of 64 words of 16 bits with one permutation.
-_PERMUTED_WORD_COUNT, _MAX_PERMUTATION_COUNT = 64, 16
+_PERMUTED_WORD_COUNT, _MAX_PERMUTATION_COUNT = 64, 24
 
 
 def derive_constant(value: Any) -> Derived[Any]:
@@ -60,11 +60,16 @@ def _get_typed_value(value: Any, _: str) -> Any:
     return value
 
 
-def look_up(index: Value, entries: Derived[Any], low: Any = 0, high: Any = 0) -> Value:
-    """Return entries[index]. Unless entries is static, they are from low to high."""
+def look_up(
+    index: Value, entries: Derived[Any], low: Any = 0, high: Any = 0, is_rank: bool = False
+) -> Value:
+    """Return entries[index]. Unless entries is static, they are from low to high.
+
+    is_rank says that each entry equals the previous one or exceeds it by 1.
+    """
     if isinstance(low, float):
         return Value(_gather_entries(index, entries, "double"), "double", low, high)
-    piece_count, is_rank = float("inf"), False
+    piece_count = float("inf")
     if entries.is_static:
         table = np.asarray(entries.compute_static(), np.int64)[: index.high + 1]
         if not len(table):
@@ -103,18 +108,21 @@ def _subtract_number(entries: Sequence[int], number: int) -> NDArray[np.int64]:
     return np.asarray(entries, np.int64) - number
 
 
+@declare_text_seconds(ARRAY_TEXT_SECONDS)
 def _pack_entries(entries: NDArray[np.int64], entry_bits: int) -> NDArray[np.int64]:
     rows = np.pad(entries, (0, -len(entries) % 16)).reshape(-1, 16 // entry_bits)
     words: NDArray[np.int64] = ((rows & 2**entry_bits - 1) << np.arange(0, 16, entry_bits)).sum(1)
     return words
 
 
+@declare_text_seconds(ARRAY_TEXT_SECONDS)
 def _pack_increments(entries: NDArray[np.int64]) -> NDArray[np.int64]:
     increments = np.diff(entries, prepend=0)
     increments[::16] = 0
     return _pack_entries(increments, 1)
 
 
+@declare_text_seconds(ARRAY_TEXT_SECONDS)
 def _sample_entries(entries: NDArray[np.int64]) -> NDArray[np.int64]:
     return entries[::16]
 

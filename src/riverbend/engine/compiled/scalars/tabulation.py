@@ -8,15 +8,18 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from riverbend.engine.compiled.ir.derived import Derived, Dictionary, declare_text_seconds
 from riverbend.engine.compiled.ir.inputs import pass_number
 from riverbend.engine.compiled.ir.masks import TRUE
 from riverbend.engine.compiled.ir.packing import Codec
 from riverbend.engine.compiled.ir.values import Value, restrict_range, to_boolean, to_value
+from riverbend.engine.compiled.scalars.dates import count_months
 from riverbend.engine.compiled.scalars.lookups import look_up, test_entries
 from riverbend.engine.compiled.scalars.texts import encode_texts, list_distinct_values
 from riverbend.engine.compiled.scalars.uniforms import derive_parameters_of, find_public_range
-from riverbend.model.expressions import Call, Column, Expression, Operation
+from riverbend.model.expressions import COMPARISON_OPERATORS, Call, Column, Expression, Operation
 from riverbend.query.functions import MAX_TABLE_SIZE
 from riverbend.query.render.evaluation import evaluate_expression
 from riverbend.query.render.expression_sql import Parameters
@@ -26,7 +29,8 @@ _logger = logging.getLogger(__name__)
 # These are NULL only if an argument is.
 _TOTAL_FUNCTIONS = (
     *("like", "upper", "lower", "reverse", "length", "trim", "ltrim", "rtrim", "concat"),
-    *("contains", "starts_with", "ends_with", "strpos"),
+    *("contains", "starts_with", "ends_with", "strpos", "regexp_matches", "regexp_full_match"),
+    *("and", "or", "not", "in", *COMPARISON_OPERATORS),
 )
 
 
@@ -104,8 +108,29 @@ def tabulate_expression(node: Expression, inputs: Mapping[Column, Value]) -> Val
     names = tuple(column.name for column in inputs)
     arguments = node, names, derive_parameters_of(node), *(domain.values for domain in domains)
     results = Derived(_evaluate_product, *arguments)
+    (column, source), *others = inputs.items()
+    if column.type.kind == "date" and not others and source.valid == TRUE and results.is_static:
+        index, results = _reduce_dates(source, results) or (index, results)
     is_total = _is_total(node) and all(value.valid == TRUE for value in inputs.values())
     return look_up_results(index, results, [node], nominal_size, is_total)
+
+
+def _take_entries(entries: Sequence[Any], indexes: Sequence[int]) -> list[Any]:
+    return [entries[index] for index in indexes]
+
+
+def _reduce_dates(date: Value, results: Derived[Any]) -> tuple[Value, Derived[Any]] | None:
+    """Return an index and a shorter table, if results follow from the weekday or the month."""
+    entries = results.compute_static()
+    if entries[7:] == entries[:-7]:
+        return (date - date.low) % 7, Derived(_take_entries, results, range(len(entries))[:7])
+    months = np.arange(date.low, date.high + 1).astype("M8[D]").astype("M8[M]")
+    starts = 0, *(np.flatnonzero(months[1:] != months[:-1]) + 1).tolist()
+    changes = (index for index in range(1, len(entries)) if entries[index] != entries[index - 1])
+    if not set(starts).issuperset(changes):
+        return None
+    month = count_months(date)
+    return month - month.low, Derived(_take_entries, results, starts)
 
 
 def _is_total(node: Expression) -> bool:

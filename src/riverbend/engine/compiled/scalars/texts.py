@@ -52,10 +52,12 @@ def recode_text(value: Value, dictionary: Dictionary) -> Value:
     return replace(code, valid=value.valid, dictionary=dictionary, is_uniform=value.is_uniform)
 
 
+@declare_text_seconds(2e-7)
 def _list_prefixes(texts: Sequence[str], length: int) -> list[str]:
     return list(dict.fromkeys([text[:length] for text in texts]))
 
 
+@declare_text_seconds(2e-7)
 def _number_prefixes(texts: Sequence[str], length: int) -> list[int]:
     codes: dict[str, int] = {}
     return [codes.setdefault(text[:length], len(codes)) for text in texts]
@@ -67,9 +69,8 @@ def cut_text(value: Value, length: int) -> Value:
     assert source
     texts = Derived(_list_prefixes, source.texts, length)
     dictionary = Dictionary.create(texts, source.max_size, source.nominal_size)
-    code = look_up(
-        value, Derived(_number_prefixes, source.texts, length), 0, dictionary.max_size - 1
-    )
+    codes = Derived(_number_prefixes, source.texts, length)
+    code = look_up(value, codes, 0, dictionary.max_size - 1, is_rank=True)
     return replace(code, valid=value.valid, dictionary=dictionary, is_uniform=False)
 
 
