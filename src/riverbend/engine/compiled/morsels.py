@@ -62,7 +62,9 @@ def list_blocks(
         ranges = _split_strata(tiles, bounds.tolist(), morsel)
     blocks: list[tuple[int, int]] = []
     for item in filter(None, ranges):
-        steps = np.arange(offsets[item.start], offsets[item.stop], step_count, dtype=offsets.dtype)
+        steps = np.arange(*offsets[[item.start, item.stop]].tolist(), step_count).astype(
+            offsets.dtype
+        )
         starts = offsets[item.start : item.stop].searchsorted(steps) + item.start
         blocks += itertools.pairwise(sorted({item.start, *starts.tolist(), item.stop}))
     return blocks

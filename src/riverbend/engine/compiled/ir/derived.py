@@ -3,6 +3,7 @@
 They may depend on the run's parameters and on private dictionaries. Neither reaches the IR.
 """
 
+import weakref
 from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
@@ -21,6 +22,7 @@ _RESULT_ENTRY_COUNT = 32
 # The time of one pass over a list in Python, and of a few over an array, for each entry.
 _DEFAULT_TEXT_SECONDS, ARRAY_TEXT_SECONDS = 1e-7, 1e-8
 _text_seconds: dict[object, float] = {len: 0}
+_calls = weakref.WeakValueDictionary[Hashable, Any]()
 # By table and column.
 StoredTexts = Mapping[tuple[str, str], Sequence[str]]
 
@@ -41,29 +43,30 @@ def declare_text_seconds(seconds: float) -> Callable[[_Item], _Item]:
 class Derived(Generic[_Result]):
     """The call function(*arguments), in which each Derived argument stands for its result.
 
-    Equal calls are one input, and are computed once for equal values of parameter_names.
+    Equal calls are one object, and are computed once for equal values of parameter_names.
     """
 
-    def __init__(self, function: Callable[..., _Result], *arguments: Hashable) -> None:
-        self.function, self.arguments = function, arguments
+    function: Callable[..., _Result]
+    arguments: tuple[Hashable, ...]
+    parameter_names: tuple[str, ...]
+    is_private: bool
+    # The time of this call for each private text, which is 0 unless it reads all of them.
+    text_seconds: float
+
+    def __new__(cls, function: Callable[..., _Result], *arguments: Hashable) -> "Derived[_Result]":
+        call: Derived[Any] | None = _calls.get((function, arguments))
+        if call:
+            return call
+        call = _calls[function, arguments] = super().__new__(cls)
+        call.function, call.arguments = function, arguments
         inputs = [item for item in arguments if isinstance(item, Derived)]
         names = {name for item in inputs for name in item.parameter_names}
-        self.parameter_names: tuple[str, ...] = tuple(sorted(names))
-        self.is_private: bool = any(item.is_private for item in inputs)
-        # The time of this call for each private text, which is 0 unless it reads all of them.
+        names.update(map(str, arguments if function is _select_parameters else ()))
+        call.parameter_names = tuple(sorted(names))
+        call.is_private = function is _read_stored_texts or any(x.is_private for x in inputs)
         is_table = any(item.text_seconds or item.function is _read_stored_texts for item in inputs)
-        self.text_seconds: float = is_table and _text_seconds.get(function, _DEFAULT_TEXT_SECONDS)
-        self._hash = hash((function, arguments))
-
-    def __hash__(self) -> int:
-        return self._hash
-
-    def __eq__(self, other: object) -> bool:
-        return self is other or (
-            isinstance(other, Derived)
-            and (self._hash, self.function) == (other._hash, other.function)
-            and self.arguments == other.arguments
-        )
+        call.text_seconds = is_table and _text_seconds.get(function, _DEFAULT_TEXT_SECONDS)
+        return call
 
     @property
     def is_static(self) -> bool:
@@ -95,16 +98,12 @@ def _read_stored_texts(table: str, column: str) -> Sequence[str]:
 
 def derive_parameters(names: Iterable[str]) -> Derived[Parameters]:
     """Return the run's values of the parameters with names."""
-    derived = Derived(_select_parameters, *sorted(set(names)))
-    derived.parameter_names = tuple(map(str, derived.arguments))
-    return derived
+    return Derived(_select_parameters, *sorted(set(names)))
 
 
 def derive_stored_texts(table: str, column: str) -> Derived[Sequence[str]]:
     """Return the private dictionary of a column."""
-    derived = Derived(_read_stored_texts, table, column)
-    derived.is_private = True
-    return derived
+    return Derived(_read_stored_texts, table, column)
 
 
 class Resolver:

@@ -146,6 +146,11 @@ def emit(text: str, cycles: float) -> str:
     return memoize(text, lambda: emit_effect(text, cycles))
 
 
+def find_memoized(key: Hashable) -> Any:
+    """Return the result for key that memoize would reuse, or None."""
+    return next((scope[key] for scope in get_function().scopes if key in scope), None)
+
+
 def memoize(key: Hashable, compute: Callable[[], _Result]) -> _Result:
     """Return compute(), or its result for key in a block that dominates the current one."""
     scopes = get_function().scopes
@@ -247,11 +252,13 @@ def apply_operation(operation: str, element: Element, *operands: str, weight: fl
     return call_intrinsic(f"{operation}.{suffix}", vector, cycles, *arguments)
 
 
-def cast_vector(operation: str, operand: str, source: Element, target: Element) -> str:
+def cast_vector(
+    operation: str, operand: str, source: Element, target: Element, weight: float = 2
+) -> str:
     """Convert a vector with an instruction such as zext."""
     if source == target:
         return operand
-    cycles = 2 * OPERATION_CYCLES * max(count_registers(source), count_registers(target))
+    cycles = weight * OPERATION_CYCLES * max(count_registers(source), count_registers(target))
     return emit(f"{operation} {format_type(source)} {operand} to {format_type(target)}", cycles)
 
 

@@ -391,7 +391,14 @@ def _divide_integers(left: Value, right: Value) -> Value:
     element, dividend, divisor = _unify_elements(left, right)
     sign = "s" if min(left.low, right.low) < 0 else "u"
     is_shift = is_constant and right.low.bit_count() == 1
-    if is_shift or (is_constant and element != "i64"):
+    factor = -(-(2**16) // right.low) if is_constant and not is_shift and sign == "u" else 0
+    if factor and element == "i16" and left.high * (factor * right.low - 2**16) < 2**16:
+        # LLVM would narrow a small dividend to bytes, which x86 cannot multiply.
+        wide = cast_vector("zext", dividend, "i16", "i32", weight=0)
+        wide = apply_operation("mul", "i32", wide, format_constant(factor, "i32"), weight=0.5)
+        wide = apply_operation("lshr", "i32", wide, format_constant(16, "i32"), weight=0)
+        result = Value(cast_vector("trunc", wide, "i32", "i16", weight=0), "i16", low, high)
+    elif is_shift or (is_constant and element != "i64"):
         weight = 1 if is_shift and sign == "u" else 3 if element == "i16" else 6
         divisor = format_constant(right.low, element)
         operand = apply_operation(f"{sign}div", element, dividend, divisor, weight=weight)

@@ -71,7 +71,7 @@ def _search_distance(
         includes_equal = bound.valid.select_mask(includes_equal, is_after)
     # The frame of a NULL key ends with its peers.
     includes_equal = key.valid.select_mask(includes_equal, TRUE if is_end else FALSE)
-    return table.count_rows([*codes, select_value(key.valid, code, own_code)], includes_equal)
+    return table.count_rows(([*codes, select_value(key.valid, code, own_code)], includes_equal))[0]
 
 
 def _add_frames(
@@ -121,7 +121,9 @@ def _count_distinct(rows: Rows, output: Column) -> Rows:
             return [value.with_range(0, rows.max_step_count + 1)]
 
         table = SearchTable(source, lambda row: encode(evaluate(column, row)))
-        return lambda value, includes: table.count_rows(encode(value), TRUE if includes else FALSE)
+        return lambda value, includes: table.count_rows(
+            (encode(value), TRUE if includes else FALSE)
+        )[0]
 
     count_starts, count_ends = create_table(rows, _START), create_table(rows, _END)
 

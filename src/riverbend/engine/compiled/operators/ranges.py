@@ -5,7 +5,7 @@ A frame of a window and the matches of a searched join are both such a range.
 
 from collections.abc import Callable, Sequence
 
-from riverbend.engine.compiled.ir.control import ZERO, Scalar, loop_over, open_preheader
+from riverbend.engine.compiled.ir.control import ONE, ZERO, Scalar, loop_over
 from riverbend.engine.compiled.ir.function import (
     apply_operation,
     call_intrinsic,
@@ -36,8 +36,10 @@ from riverbend.engine.compiled.scalars.expressions import Row, evaluate, test_co
 from riverbend.model.expressions import Expression
 from riverbend.model.relations import Aggregate, SortKey
 
-# A search compares with up to 2**_LINEAR_BITS evenly spaced steps, which needs no gather.
-_LINEAR_BITS = 6
+# A search first compares with up to this many evenly spaced steps, which needs no gather.
+_MAX_PIVOT_COUNT = 64
+# Codes like those of a row, and the lanes in which the rows with equal codes precede them.
+Target = tuple[Sequence[Value], Mask]
 # Gives the aggregate over the steps from a start to an end, which is not below the start.
 RangeQuery = Callable[[Value, Value], Value]
 
@@ -55,29 +57,45 @@ class SearchTable:
             self._arrays = WordArrays(len(words), len(words), self._max_length)
             self._arrays.store_words(step, [select_value(row.mask, x, x.high) for x in words])
         self._arrays.store_words(self._length, [to_value(word.high) for word in words])
+        self._pivots, self._pivot_count, self._level_count = self._arrays, self._length, ZERO
+        if self._max_length > _MAX_PIVOT_COUNT:
+            self._level_count = (
+                (self._length - (self._length > 0)) // _MAX_PIVOT_COUNT
+            ).compute_bit_length()
+            self._pivots = WordArrays(len(words), len(words), _MAX_PIVOT_COUNT)
+            self._pivot_count = (self._length >> self._level_count).limit(_MAX_PIVOT_COUNT)
+            with loop_over(self._pivot_count, _MAX_PIVOT_COUNT) as index:
+                step = ((index + 1) << self._level_count) - 1
+                self._pivots.store_words(index, self._arrays.load_words(step))
 
-    def count_rows(self, codes: Sequence[Value], includes_equal: Mask) -> Value:
-        """Return the number of rows that precede codes or, in includes_equal, equal them."""
-        target = self._packing.pack_codes([*codes, select_value(includes_equal, 1, 0)])
-        max_length, max_level_count = self._max_length, self._max_length.bit_length() - 1
-        level_count = ((self._length - (self._length > 0)) >> _LINEAR_BITS).compute_bit_length()
-        with open_preheader():
-            count = create_integer_register(0, 2 * max_length)
-        stride = Scalar("1") << level_count
-        with loop_over(self._length >> level_count, min(max_length, 2**_LINEAR_BITS)) as index:
-            words = self._arrays.load_words((index + 1) * stride - 1)
-            count.add_value(broadcast_scalar(stride, 0, max_length), test_words_less(words, target))
-        if max_length > 2**_LINEAR_BITS:
-            with loop_over(level_count, max_level_count - _LINEAR_BITS, True) as level:
-                distance = broadcast_scalar(Scalar("1") << level, 1, max_length)
-                length = broadcast_scalar(self._length, 0, max_length)
-                steps = compute_minimum(count.read_value() + (distance - 1), length)
-                count.add_value(distance, test_words_less(self._arrays.gather_words(steps), target))
-        return count.read_value().with_range(0, max_length)
+    def count_rows(self, *targets: Target) -> list[Value]:
+        """Return the number of rows before each of targets."""
+        max_length, max_pivot_count = self._max_length, min(self._max_length, _MAX_PIVOT_COUNT)
+        packed = [self._packing.pack_codes([*codes, select_value(x, 1, 0)]) for codes, x in targets]
+        with loop_over(self._pivot_count, max_pivot_count) as index:
+            words = self._pivots.load_words(index)
+            counts = [create_integer_register(0, 2 * max_length) for _ in targets]
+            for count, target in zip(counts, packed, strict=True):
+                count.add_value(to_value(1), test_words_less(words, target))
+        if max_length > _MAX_PIVOT_COUNT:
+            stride, length = (
+                broadcast_scalar(x, 0, max_length) for x in (ONE << self._level_count, self._length)
+            )
+            for count in counts:
+                count.write_value(apply_bits("mul", count.read_value(), stride, 2 * max_length))
+            max_level_count = ((max_length - 1) // _MAX_PIVOT_COUNT).bit_length()
+            with loop_over(self._level_count, max_level_count, is_reversed=True) as level:
+                distance = broadcast_scalar(ONE << level, 1, max_length)
+                for count, target in zip(counts, packed, strict=True):
+                    steps = compute_minimum(count.read_value() + (distance - 1), length)
+                    count.add_value(
+                        distance, test_words_less(self._arrays.gather_words(steps), target)
+                    )
+        return [count.read_value().with_range(0, max_length) for count in counts]
 
 
 def encode_bound(codec: Codec, bound: Value, includes_equal: bool) -> tuple[Value, Mask]:
-    """Return the arguments of count_rows for any integer, and the codec of an integer key."""
+    """Return the last code and the mask of a Target, for any integer and an integer key."""
     low, high = codec.template.low, codec.template.high
     is_before, is_after = (bound < low, bound > high)[:: -1 if codec.is_descending else 1]
     code = codec.encode_value(clamp_value(bound, low, high).with_validity(TRUE))

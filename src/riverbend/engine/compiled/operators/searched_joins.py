@@ -5,7 +5,7 @@ row's matches are a range. This covers what query/analysis/join_search.py promis
 """
 
 from collections.abc import Collection, Sequence
-from functools import partial
+from functools import partial, reduce
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -25,6 +25,7 @@ from riverbend.engine.compiled.ir.values import (
 from riverbend.engine.compiled.operators.groups import list_aggregate_inputs
 from riverbend.engine.compiled.operators.ranges import (
     SearchTable,
+    Target,
     create_range_query,
     encode_bound,
 )
@@ -219,24 +220,20 @@ def _find_range(
         value, key = comparison.evaluate_side(comparison.bound, row), codec.template
         can_match &= value.valid & (value >= key.low) & (value <= key.high)
         codes.append(codec.encode_value(value))
-    edges: tuple[list[Value], list[Value]] = [], []
+    starts, ends = list[Target](), list[Target]()
     for comparison in search.bounds:
         value = comparison.evaluate_side(comparison.bound, row)
         can_match &= value.valid
         includes_equal = comparison.operator in ("greater", "less_equal")
         code, mask = encode_bound(codecs[-1], value, includes_equal)
-        edges[comparison.operator.startswith("less")].append(table.count_rows([*codes, code], mask))
-    if not edges[0]:
-        last_codes = [to_value(0)] * bool(search.bounds)
-        edges[0].append(table.count_rows([*codes, *last_codes], FALSE) if codes else to_value(0))
-    if not edges[1]:
-        last_codes = [to_value(codec.max_code) for codec in codecs[len(codes) :]]
-        edges[1].append(table.count_rows([*codes, *last_codes], TRUE))
-    start, end = edges[0][0], edges[1][0]
-    for other in edges[0][1:]:
-        start = compute_maximum(start, other)
-    for other in edges[1][1:]:
-        end = compute_minimum(end, other)
+        (ends if comparison.operator.startswith("less") else starts).append(([*codes, code], mask))
+    if codes and not starts:
+        starts.append(([*codes, *(to_value(0) for _ in codecs[len(codes) :])], FALSE))
+    if not ends:
+        ends.append(([*codes, *(to_value(codec.max_code) for codec in codecs[len(codes) :])], TRUE))
+    counts = table.count_rows(*starts, *ends)
+    start = reduce(compute_maximum, counts[: len(starts)], to_value(0))
+    end = reduce(compute_minimum, counts[len(starts) :])
     return start, select_value(can_match, compute_maximum(start, end), start)
 
 

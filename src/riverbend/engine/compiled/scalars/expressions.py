@@ -6,7 +6,12 @@ from dataclasses import dataclass, replace
 from typing import Any
 
 from riverbend.engine.compiled.ir.derived import Derived
-from riverbend.engine.compiled.ir.function import Anchor, UnsupportedPlanError, memoize
+from riverbend.engine.compiled.ir.function import (
+    Anchor,
+    UnsupportedPlanError,
+    get_function,
+    memoize,
+)
 from riverbend.engine.compiled.ir.masks import TRUE, Mask, intersect_masks, unite_masks
 from riverbend.engine.compiled.ir.packing import to_integer
 from riverbend.engine.compiled.ir.values import (
@@ -49,7 +54,7 @@ from riverbend.query.builders import replace_arguments
 
 ColumnReader = Callable[[], Value]
 # An expression with doubles is tabulated over an integer with fewer values than this.
-_MAX_TABULATED_RANGE = 1024
+_MAX_TABULATED_RANGE, _MAX_PERMUTED_RANGE = 1024, 512
 COMPARISONS: dict[str, Callable[[Value, Value], Mask]] = {
     "equal": Value.equals,
     "not_equal": lambda left, right: ~left.equals(right),
@@ -152,6 +157,14 @@ def find_expression(
 ) -> Value:
     """Return the index of the value of node among up to max_count distinct items, or else NULL."""
     text, length = (node, None) if node in row.columns else match_prefix(node)
+    columns, parameters = find_leaves(text)
+    is_computed = text not in row.columns and text.type.kind == "integer" and not parameters
+    if is_computed and len(columns) == 1 and get_function().instruction_set == "avx512":
+        # One permutation replaces the arithmetic of a band and the search for it.
+        source = evaluate(columns[0], row)
+        is_small = not source.dictionary and source.high - source.low < _MAX_PERMUTED_RANGE
+        if is_small and (value := tabulate_expression(text, {columns[0]: source})):
+            return find_value(value, items, max_count)
     return find_value(evaluate(text, row), items, max_count, length)
 
 

@@ -19,7 +19,13 @@ from riverbend.engine.compiled.ir.values import (
     select_value,
     to_value,
 )
-from riverbend.engine.compiled.scalars.lookups import Ranges, find_index, get_range_field, look_up
+from riverbend.engine.compiled.scalars.lookups import (
+    Ranges,
+    find_index,
+    find_source,
+    get_range_field,
+    look_up,
+)
 from riverbend.engine.compiled.scalars.text_tests import find_text_ranges
 
 # Testing this many ranges of codes takes as long as one gather, or four lookups by permutation.
@@ -46,7 +52,11 @@ def _find_text(value: Value, items: Derived[Any], max_count: int, length: int | 
     texts, max_size = value.dictionary.texts, value.dictionary.max_size
     ranges = Derived(find_text_ranges, texts, length, "in", items)
     has_permutations = get_function().instruction_set == "avx512" and max_size < 2**12
-    if texts.is_static or max_count > _MAX_TESTED_RANGE_COUNT // (4 if has_permutations else 1):
+    if (
+        texts.is_static
+        or find_source(value)
+        or max_count > _MAX_TESTED_RANGE_COUNT // (4 if has_permutations else 1)
+    ):
         table = Derived(_index_ranges, ranges, Derived(len, texts), max_count)
         return look_up(value, table, 0, max_count)
     index = to_value(max_count)
@@ -56,6 +66,11 @@ def _find_text(value: Value, items: Derived[Any], max_count: int, length: int | 
         is_found = apply_bits("sub", value, start, 2 ** (16 if max_size < 2**16 else 32) - 1) < size
         index = select_value(is_found, number, index)
     return index
+
+
+def _index_entries(entries: Sequence[int], numbers: Sequence[int], absent_index: int) -> list[int]:
+    indexes = {number: index for index, number in enumerate(numbers)}
+    return [indexes.get(entry, absent_index) for entry in entries]
 
 
 def _order_numbers(numbers: Sequence[int]) -> list[int]:
@@ -71,5 +86,13 @@ def find_value(
         index = _find_text(value, items, max_count, prefix_length).with_validity(value.valid)
         return restrict_range(index, 0, last_index).mask_lanes(TRUE if max_count else FALSE)
     numbers = Derived(encode_numbers, items, value.element == "double")
+    if value.element != "double" and (source := find_source(value)):
+        index = look_up(
+            source[0],
+            Derived(_index_entries, source[1], numbers, last_index + 1),
+            0,
+            last_index + 1,
+        )
+        return restrict_range(index.with_validity(value.valid), 0, last_index)
     rank = find_index(to_integer(value), Derived(sorted, numbers), max_count)
     return look_up(rank, Derived(_order_numbers, numbers), 0, last_index).with_validity(rank.valid)

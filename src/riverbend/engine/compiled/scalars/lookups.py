@@ -27,7 +27,9 @@ from riverbend.engine.compiled.ir.function import (
     broadcast_operand,
     call_intrinsic,
     emit,
+    find_memoized,
     get_function,
+    memoize,
 )
 from riverbend.engine.compiled.ir.inputs import pass_number, pass_scalar, pass_table
 from riverbend.engine.compiled.ir.masks import Mask, intersect_masks, unite_masks
@@ -67,6 +69,28 @@ def look_up(
 
     is_rank says that each entry equals the previous one or exceeds it by 1.
     """
+    if source := find_source(index):
+        return look_up(source[0], Derived(_compose_tables, source[1], entries), low, high)
+    value = _emit_lookup(index, entries, low, high, is_rank)
+    if value.low < value.high and value.operand != index.operand:
+        memoize((_emit_lookup, value.operand), lambda: (index, entries))
+    return value
+
+
+def find_source(value: Value) -> tuple[Value, Derived[Any]] | None:
+    """Return the index and the entries of which value is a lookup, if it is one.
+
+    The host then applies a further function to the entries, and LLVM removes the unused lookup.
+    """
+    source: tuple[Value, Derived[Any]] | None = find_memoized((_emit_lookup, value.operand))
+    return source
+
+
+def _compose_tables(indexes: Sequence[int], entries: Sequence[Any]) -> NDArray[Any]:
+    return np.take(entries if len(entries) else [0], np.asarray(indexes, np.int64), mode="clip")
+
+
+def _emit_lookup(index: Value, entries: Derived[Any], low: Any, high: Any, is_rank: bool) -> Value:
     if isinstance(low, float):
         return Value(_gather_entries(index, entries, "double"), "double", low, high)
     piece_count = float("inf")
@@ -224,6 +248,8 @@ def test_ranges(value: Value, ranges: Derived[Ranges], count: Derived[int], max_
         if value.planes:
             codes = _list_members(ranges.compute_static())
             return unite_masks(_test_planes(value.planes, code) for code in codes)
+    if value.dictionary and find_source(value):
+        return ~look_up(value, Derived(_mark_members, ranges), 0, 1).equals(0)
     element = choose_element(0, value.high - value.low + 1)
 
     def test_range(start: str, length: str) -> Mask:

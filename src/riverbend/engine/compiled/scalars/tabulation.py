@@ -12,25 +12,32 @@ import numpy as np
 
 from riverbend.engine.compiled.ir.derived import Derived, Dictionary, declare_text_seconds
 from riverbend.engine.compiled.ir.inputs import pass_number
-from riverbend.engine.compiled.ir.masks import TRUE
+from riverbend.engine.compiled.ir.masks import TRUE, intersect_masks
 from riverbend.engine.compiled.ir.packing import Codec
 from riverbend.engine.compiled.ir.values import Value, restrict_range, to_boolean, to_value
 from riverbend.engine.compiled.scalars.dates import count_months
 from riverbend.engine.compiled.scalars.lookups import look_up, test_entries
 from riverbend.engine.compiled.scalars.texts import encode_texts, list_distinct_values
 from riverbend.engine.compiled.scalars.uniforms import derive_parameters_of, find_public_range
-from riverbend.model.expressions import COMPARISON_OPERATORS, Call, Column, Expression, Operation
+from riverbend.model.expressions import (
+    COMPARISON_OPERATORS,
+    Call,
+    Column,
+    Constant,
+    Expression,
+    Operation,
+)
 from riverbend.query.functions import MAX_TABLE_SIZE
 from riverbend.query.render.evaluation import evaluate_expression
 from riverbend.query.render.expression_sql import Parameters
 from riverbend.system.errors import InvalidRequestError
 
 _logger = logging.getLogger(__name__)
-# These are NULL only if an argument is.
+# These are NULL exactly if an argument is, given that their integers are small constants.
 _TOTAL_FUNCTIONS = (
-    *("like", "upper", "lower", "reverse", "length", "trim", "ltrim", "rtrim", "concat"),
+    *("like", "upper", "lower", "reverse", "length", "trim", "ltrim", "rtrim", "concat", "replace"),
     *("contains", "starts_with", "ends_with", "strpos", "regexp_matches", "regexp_full_match"),
-    *("and", "or", "not", "in", *COMPARISON_OPERATORS),
+    *("left", "right", "substring", "split_part", "not", "in", *COMPARISON_OPERATORS),
 )
 
 
@@ -111,8 +118,10 @@ def tabulate_expression(node: Expression, inputs: Mapping[Column, Value]) -> Val
     (column, source), *others = inputs.items()
     if column.type.kind == "date" and not others and source.valid == TRUE and results.is_static:
         index, results = _reduce_dates(source, results) or (index, results)
-    is_total = _is_total(node) and all(value.valid == TRUE for value in inputs.values())
-    return look_up_results(index, results, [node], nominal_size, is_total)
+    if not _is_total(node):
+        return look_up_results(index, results, [node], nominal_size)
+    value = look_up_results(index, results, [node], nominal_size, is_total=True)
+    return value.with_validity(intersect_masks(item.valid for item in inputs.values()))
 
 
 def _take_entries(entries: Sequence[Any], indexes: Sequence[int]) -> list[Any]:
@@ -134,14 +143,22 @@ def _reduce_dates(date: Value, results: Derived[Any]) -> tuple[Value, Derived[An
 
 
 def _is_total(node: Expression) -> bool:
-    """Tell whether node has a value wherever its columns have one."""
+    """Tell whether node is NULL exactly where one of its columns is."""
+    if isinstance(node, Constant):
+        return node.value is not None and (
+            not isinstance(node.value, int) or abs(node.value) < 2**30
+        )
     if not isinstance(node, Operation | Call):
-        return getattr(node, "value", 0) is not None
+        return True
     name = node.operator if isinstance(node, Operation) else node.function
-    if name == "left":
-        length = getattr(node.arguments[1], "value", None)
-        return isinstance(length, int) and abs(length) < 2**30 and _is_total(node.arguments[0])
-    return name in _TOTAL_FUNCTIONS and all(map(_is_total, node.arguments))
+    has_variable_integer = isinstance(node, Call) and any(
+        item.type.kind == "integer" and not isinstance(item, Constant) for item in node.arguments
+    )
+    return (
+        name in _TOTAL_FUNCTIONS
+        and not has_variable_integer
+        and all(map(_is_total, node.arguments))
+    )
 
 
 def _mark_values(results: Sequence[Any]) -> list[bool]:
@@ -160,12 +177,12 @@ def look_up_results(
     nominal_size: int,
     is_total: bool = False,
 ) -> Value:
-    """Return results[index]. The results are values of nodes, and is_total says none is NULL."""
+    """Return results[index], which are values of nodes. With is_total, none is read as NULL."""
     low: Any
     high: Any
     kind, entries, dictionary = nodes[0].type.kind, results, None
     if results.is_static:
-        is_total = None not in results.compute_static()
+        is_total |= None not in results.compute_static()
     if kind == "text":
         texts = Derived(list_distinct_values, results)
         dictionary = Dictionary.create(texts, index.high + 1, nominal_size)

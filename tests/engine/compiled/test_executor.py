@@ -1,0 +1,202 @@
+"""Request files, models, indexes, shared passes, and inputs that no kernel may trust."""
+
+import random
+from decimal import Decimal
+
+import numpy as np
+import pytest
+
+from benchmarks.engine import draw_parameters
+from riverbend.engine.compiled import executor
+from riverbend.engine.compiled.morsels import Morsel, list_blocks, list_morsels
+from riverbend.engine.compiled.scalars import tabulation
+from riverbend.engine.reference import executor as reference
+from riverbend.engine.synthetic import create_synthetic_snapshot
+from riverbend.model.request_file import load_request_draft
+from riverbend.model.schema import load_schema
+from riverbend.query.compiler import compile_statistic
+from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.tiles.tile_set import TileSet
+from riverbend.system.errors import InvalidRequestError
+from tests.engine.cases import REQUEST_PATHS, ROOT, write_synthetic_rows
+from tests.engine.compiled.guards import guard_memory
+from tests.engine.compiled.harness import assert_same_sql, assert_same_values, compile_here
+from tests.engine.compiled.test_operators import FRAMES, LINKS, build_search_sql, build_window_sql
+from tests.examples import OMOP_EXAMPLE_PATHS
+from tests.query.generator import generate_rows, write_rows
+from tests.query.harness import compile_sql, make_statistic
+
+OMOP_PATHS = [*OMOP_EXAMPLE_PATHS, *sorted(ROOT.glob("benchmarks/holdout_omop/*.toml"))]
+
+
+@pytest.fixture(scope="module")
+def snapshot(tmp_path_factory):
+    return write_synthetic_rows(tmp_path_factory.mktemp("visits"), 30_000, 18_000)
+
+
+@pytest.fixture(scope="module")
+def omop_snapshot(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("omop")
+    name = create_synthetic_snapshot(load_schema("omop"), 40_000, 1, directory)
+    return open_snapshot(directory / name)
+
+
+def load_batch(path, snapshot):
+    statistic = load_request_draft(path).statistic
+    batch = [draw_parameters(statistic, random.Random(seed)) for seed in range(2)]
+    return compile_statistic(statistic, snapshot.schema), statistic.parameters, snapshot, batch
+
+
+@pytest.mark.parametrize("path", REQUEST_PATHS, ids=lambda path: path.stem)
+def test_request_file(path, snapshot):
+    assert_same_values(*load_batch(path, snapshot))
+
+
+@pytest.mark.parametrize("path", OMOP_PATHS, ids=lambda path: path.stem)
+def test_request_file_of_several_tables(path, omop_snapshot):
+    assert_same_values(*load_batch(path, omop_snapshot))
+
+
+@pytest.mark.parametrize(
+    ("family", "formula"),
+    [("logistic", "is_admitted ~ age + sex"), ("cox", "Surv(days, is_admitted) ~ age + sex")],
+)
+def test_a_round_of_a_model(family, formula, snapshot):
+    sql = """SELECT max(age) AS age, min(sex) AS sex, max(length_of_stay) + 1 AS days,
+      bool_or(visit_type = 'inpatient') AS is_admitted FROM visits GROUP BY patient_id"""
+    bounds = {"age": [0, 110]} | ({"days": [0, 400]} if family == "cox" else {})
+    statistic = make_statistic(sql, 1, model={"family": family, "formula": formula}, bounds=bounds)
+    source, domains = random.Random(0), statistic.parameters
+    parameters = {
+        name: {"text": "fit", "int": 1}.get(domain.type, Decimal(source.randint(1, 900)) / 1000)
+        for name, domain in domains.items()
+    }
+    plan = compile_statistic(statistic, snapshot.schema)
+    assert np.count_nonzero(assert_same_values(plan, domains, snapshot, [parameters])) > 5
+
+
+@pytest.mark.parametrize(
+    ("condition", "column"),
+    [
+        ("diagnosis_code LIKE 'E1%' AND age > 9", "diagnosis_code"),
+        (
+            "left(diagnosis_code, 3) IN ('I10', 'I50') OR diagnosis_code = 'I25.10'",
+            "diagnosis_code",
+        ),
+        ("diagnosis_code BETWEEN 'J00' AND 'J99'", "diagnosis_code"),
+        ("visit_type IN ('emergency', 'inpatient')", "visit_type"),
+        ("diagnosis_code LIKE 'E1%' OR age > 9", ""),
+        ("diagnosis_code LIKE 'E1%' OR diagnosis_code LIKE 'I1%'", ""),
+        ("diagnosis_code BETWEEN 'I00' AND 'J99'", ""),
+        ("diagnosis_code NOT LIKE 'E1%' AND diagnosis_code LIKE '_1%'", ""),
+        ("visit_type IN ('emergency', 'outpatient')", ""),
+        (
+            "visit_type = 'emergency' AND patient_id IN "
+            "(SELECT patient_id FROM visits WHERE age > 9)",
+            "",
+        ),
+    ],
+)
+def test_an_index_is_read_only_if_it_has_all_rows(condition, column, snapshot):
+    sql = f"SELECT sex, count(*), sum(length_of_stay) FROM visits WHERE {condition} GROUP BY 1"
+    assert_same_sql(snapshot, sql, 2)
+    run = executor.BoundRun(compile_here(compile_sql(sql), {}, snapshot), {})
+    assert run.partition.layout.index_column == column
+
+
+def test_different_statistics_share_a_pass(snapshot, monkeypatch):
+    monkeypatch.setattr(executor, "SHARED_BLOCK_STEP_COUNT", 20)
+    runs, expected = [], []
+    for path in REQUEST_PATHS[::12]:
+        plan, domains, _, batch = load_batch(path, snapshot)
+        statistic = compile_here(plan, domains, snapshot)
+        runs += [executor.BoundRun(statistic, parameters) for parameters in batch]
+        expected += map(reference.prepare_statistic(plan, snapshot).execute, batch)
+    assert len({run.partition for run in runs}) < len(runs) // 2
+    for index in range(5):
+        executor.scan_morsels(runs, list_morsels(len(snapshot.segments), index, 5))
+    for run, values in zip(runs, expected, strict=True):
+        np.testing.assert_array_equal(run.read_values(), values)
+
+
+def test_a_new_tile_adds_one_tile_to_one_part(snapshot):
+    """It would move many low tiles between the parts if those had equal shares of all steps."""
+    partition = executor.BoundRun(
+        compile_here(compile_sql("SELECT count(*) FROM visits"), {}, snapshot), {}
+    ).partition
+
+    def count_part_tiles(heights):
+        arrays = {
+            "visits/offsets": np.cumsum([0, *heights], dtype=np.uint32),
+            "seeds": np.zeros(32 * len(heights), np.uint16),
+            "partitions": np.array([0, len(heights), len(heights)]),
+        }
+        morsels = (list_morsels(1, index, 7)[0] for index in range(7))
+        blocks = (list_blocks(TileSet(arrays), partition, item, 100) for item in morsels)
+        return np.array([sum(end - first for first, end in item) for item in blocks])
+
+    heights = [1] * 3000 + [9] * 200 + [500] * 3
+    counts = count_part_tiles(heights)
+    assert counts.sum() == len(heights)
+    for height in (1, 9, 512):
+        changes = count_part_tiles(sorted([*heights, height])) - counts
+        assert changes.sum() == 1
+        assert np.abs(changes).max() == 1
+
+
+def test_heavy_tiles_take_the_time_of_their_capacity(snapshot, monkeypatch):
+    statistic = compile_here(compile_sql("SELECT count(*) FROM visits"), {}, snapshot)
+    run, times = executor.BoundRun(statistic, {}), [1.0]
+    monkeypatch.setattr(
+        executor.time, "thread_time", lambda: times.append(times[-1] + 1e-6) or times[-1]
+    )
+    executor.scan_morsels([run], [Morsel(0, "heavy")], pads_heavy_tiles=True)
+    capacity = snapshot.get_tile_set(0, run.partition.layout).get_heavy_capacity()
+    assert times[-1] - times[1] == pytest.approx(capacity * statistic.heavy_step_seconds, abs=2e-6)
+    assert len(times) > 10
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        build_window_sql(FRAMES[-1]),
+        build_search_sql(LINKS[1]),
+        """SELECT a.age, left(b.diagnosis_code, 1) AS chapter, count(DISTINCT a.patient_id),
+          median(b.total_cost), sum(a.total_cost::BIGINT // b.age),
+          count_if(lower(b.procedure_code) > 'a')
+          FROM visits a JOIN visits b USING (patient_id) WHERE a.age + b.age > 9 GROUP BY ALL""",
+    ],
+    ids=["window", "search", "pairs"],
+)
+def test_random_bytes_in_any_array_cause_no_stray_access(sql, uneven_snapshot):
+    keys = {"chapter": {"values": ["E", "I"]}} if "chapter" in sql else {}
+    statistic, source = (
+        compile_here(compile_sql(sql, keys=keys), {}, uneven_snapshot),
+        np.random.default_rng(0),
+    )
+
+    def damage_arrays(arrays):
+        for name, array in arrays.items():
+            if name.endswith("/offsets"):
+                array[:] = source.choice([*range(40), 600, 2**31, 2**32 - 1], len(array))
+            elif "/" in name or name == "seeds":
+                array.view(np.uint8)[:] = source.integers(0, 256, array.nbytes)
+
+    with guard_memory(damage_arrays):
+        assert statistic.execute({}).any()
+
+
+def test_an_error_for_one_text_does_not_fail_the_run(tmp_path, monkeypatch):
+    def evaluate_expression(node, columns, parameters, evaluate=tabulation.evaluate_expression):
+        if any("I10" in values for values in columns.values()):
+            raise InvalidRequestError("an error of DuckDB")
+        return evaluate(node, columns, parameters)
+
+    snapshot = write_rows(generate_rows(3), tmp_path)
+    sql = "SELECT count(*) FROM visits WHERE contains(diagnosis_code, '1')"
+    plan = compile_sql(f"{sql} AND diagnosis_code <> 'I10'")
+    expected = reference.prepare_statistic(plan, snapshot).execute({})
+    monkeypatch.setattr(tabulation, "evaluate_expression", evaluate_expression)
+    np.testing.assert_array_equal(
+        compile_here(compile_sql(sql), {}, snapshot).execute({}), expected
+    )
