@@ -144,23 +144,28 @@ def run_benchmark(snapshot: Snapshot, options: argparse.Namespace) -> None:
             measure_burst(cases, timer, options)
 
 
+def add_common_options(parser: argparse.ArgumentParser) -> None:
+    """Add the options that load_cases reads, and the directories."""
+    parser.add_argument("directories", type=Path, nargs="+", help="each with request files")
+    parser.add_argument("--only", default="*", help="shell-style patterns, separated by commas")
+    parser.add_argument("--cache", type=Path, help="a directory that keeps object code")
+    names = list_instruction_sets()
+    parser.add_argument("--instruction-set", choices=names, default=names[0])
+
+
 def main() -> int:
     """Run the benchmark from the command line."""
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("directories", type=Path, nargs="+", help="each with request files")
-    parser.add_argument("--only", default="*", help="shell-style patterns, separated by commas")
     parser.add_argument("--schema", default="visits", help="a shipped schema or a schema file")
     parser.add_argument("--rows", type=int, default=30_000_000)
     parser.add_argument("--seed", type=int, default=1, help="of the data and the parameters")
     parser.add_argument("--snapshot", type=Path, help="an existing snapshot, instead of new data")
-    parser.add_argument("--cache", type=Path, help="a directory that keeps object code")
     parser.add_argument("--runs", type=int, default=3, help="timed runs of each statistic")
     parser.add_argument("--burst", type=int, default=150, help="the runs of a burst, or 0")
     parser.add_argument("--pass-size", type=int, default=32)
-    names = list_instruction_sets()
-    parser.add_argument("--instruction-set", choices=names, default=names[0])
+    add_common_options(parser)
     options = parser.parse_args()
     with contextlib.ExitStack() as stack:
         if not (path := options.snapshot):

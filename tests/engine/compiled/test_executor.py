@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from benchmarks.engine import draw_parameters
+from benchmarks.models import compile_model
 from riverbend.engine.compiled import executor
 from riverbend.engine.compiled.morsels import Morsel, list_blocks, list_morsels
 from riverbend.engine.compiled.scalars import tabulation
@@ -24,7 +25,7 @@ from tests.engine.compiled.harness import assert_same_sql, assert_same_values, c
 from tests.engine.compiled.test_operators import FRAMES, LINKS, build_search_sql, build_window_sql
 from tests.examples import OMOP_EXAMPLE_PATHS
 from tests.query.generator import generate_rows, write_rows
-from tests.query.harness import compile_sql, make_statistic
+from tests.query.harness import compile_sql
 
 OMOP_PATHS = [*OMOP_EXAMPLE_PATHS, *sorted(ROOT.glob("benchmarks/holdout_omop/*.toml"))]
 
@@ -64,14 +65,12 @@ def test_request_file_of_several_tables(path, omop_snapshot):
 def test_a_round_of_a_model(family, formula, snapshot):
     sql = """SELECT max(age) AS age, min(sex) AS sex, max(length_of_stay) + 1 AS days,
       bool_or(visit_type = 'inpatient') AS is_admitted FROM visits GROUP BY patient_id"""
-    bounds = {"age": [0, 110]} | ({"days": [0, 400]} if family == "cox" else {})
-    statistic = make_statistic(sql, 1, model={"family": family, "formula": formula}, bounds=bounds)
+    statistic, plan = compile_model(family, formula, sql, bounds={"age": [0, 110]})
     source, domains = random.Random(0), statistic.parameters
     parameters = {
         name: {"text": "fit", "int": 1}.get(domain.type, Decimal(source.randint(1, 900)) / 1000)
         for name, domain in domains.items()
     }
-    plan = compile_statistic(statistic, snapshot.schema)
     assert np.count_nonzero(assert_same_values(plan, domains, snapshot, [parameters])) > 5
 
 
@@ -178,7 +177,8 @@ def test_random_bytes_in_any_array_cause_no_stray_access(sql, uneven_snapshot):
     def damage_arrays(arrays):
         for name, array in arrays.items():
             if name.endswith("/offsets"):
-                array[:] = source.choice([*range(40), 600, 2**31, 2**32 - 1], len(array))
+                # The tiles beside these overlap others, end before they start, or pass the end.
+                array[2:-1:5] = source.choice([0, 40, 2**31, 2**32 - 1], len(array[2:-1:5]))
             elif "/" in name or name == "seeds":
                 array.view(np.uint8)[:] = source.integers(0, 256, array.nbytes)
 

@@ -7,6 +7,7 @@ import pytest
 from riverbend.engine.compiled import program
 from riverbend.engine.compiled.toolchain import list_instruction_sets
 from tests.engine.compiled.harness import assert_same_sql
+from tests.engine.test_kept_pairs import RANKED_CONDITIONS, TESTED_CONDITIONS
 from tests.query.harness import compile_sql
 
 ORDER = "PARTITION BY patient_id ORDER BY admit_date, visit_id"
@@ -70,8 +71,24 @@ def test_searched_joins(link, uneven_snapshot):
     assert_same_sql(uneven_snapshot, build_search_sql(link), 400)
 
 
+def build_pair_sql(condition):
+    return f"""SELECT a.sex, b.admit_date > a.admit_date, count(*), sum(b.age)
+      FROM visits a JOIN visits b USING (patient_id) WHERE {condition} GROUP BY ALL"""
+
+
+@pytest.mark.parametrize("condition", RANKED_CONDITIONS[:-1] + TESTED_CONDITIONS[1:2])
+def test_kept_pairs(condition, uneven_snapshot):
+    assert_same_sql(uneven_snapshot, build_pair_sql(condition), 9)
+
+
 @pytest.mark.parametrize(
-    "sql", [*map(build_window_sql, FRAMES), *map(build_search_sql, LINKS)], ids=[*FRAMES, *LINKS]
+    "sql",
+    [
+        *map(build_window_sql, FRAMES),
+        *map(build_search_sql, LINKS),
+        *map(build_pair_sql, RANKED_CONDITIONS),
+    ],
+    ids=[*FRAMES, *LINKS, *RANKED_CONDITIONS],
 )
 def test_the_counted_time_is_not_quadratic(sql, uneven_snapshot):
     def count_seconds(row_limit):

@@ -85,18 +85,19 @@ def _derive_options(conditions: Sequence[Expression], column: Column) -> Derived
     return Derived(_intersect_options, *options)
 
 
-def _list_filtered_scans(
+def list_filtered_scans(
     node: Relation, conditions: Sequence[Expression] = ()
 ) -> Iterator[tuple[Scan, Sequence[Expression]]]:
+    """Yield each scan within node, with the conditions of the filters directly above it."""
     if isinstance(node, Scan):
         yield node, conditions
     elif isinstance(node, Filter):
-        yield from _list_filtered_scans(
+        yield from list_filtered_scans(
             node.input, [*conditions, *split_connective("and", node.condition)]
         )
     else:
         for child in get_inputs(node):
-            yield from _list_filtered_scans(child)
+            yield from list_filtered_scans(child)
 
 
 def _find_number(layout: TileLayout, *scan_options: _Options) -> int | None:
@@ -115,7 +116,7 @@ def derive_partition(plan: Plan, schema: Schema) -> tuple[Derived[Partition], li
 
     The second result has all layouts that a run may choose.
     """
-    scans = [pair for item in plan.aggregations for pair in _list_filtered_scans(item.input)]
+    scans = [pair for item in plan.aggregations for pair in list_filtered_scans(item.input)]
     tables, columns = schema.list_tables(), dict[str, set[str]]()
     for scan, _ in scans:
         columns.setdefault(tables[scan.table_index].table, set()).update(scan.sources)

@@ -62,9 +62,8 @@ def list_blocks(
         ranges = _split_strata(tiles, bounds.tolist(), morsel)
     blocks: list[tuple[int, int]] = []
     for item in filter(None, ranges):
-        steps = np.arange(*offsets[[item.start, item.stop]].tolist(), step_count).astype(
-            offsets.dtype
-        )
+        first_step, end_step = int(offsets[item.start]), int(offsets[item.stop])
+        steps = np.arange(first_step, end_step, step_count, dtype=offsets.dtype)
         starts = offsets[item.start : item.stop].searchsorted(steps) + item.start
         blocks += itertools.pairwise(sorted({item.start, *starts.tolist(), item.stop}))
     return blocks

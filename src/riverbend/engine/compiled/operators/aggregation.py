@@ -25,6 +25,7 @@ from riverbend.engine.compiled.ir.values import (
 from riverbend.engine.compiled.operators.accumulators import MAX_SET_SIZE, compute_set_bit
 from riverbend.engine.compiled.operators.components import CELL, ComponentTotals
 from riverbend.engine.compiled.operators.groups import compute_aggregates, group_rows
+from riverbend.engine.compiled.operators.kept_pairs import PairBound
 from riverbend.engine.compiled.operators.relations import RelationCompiler
 from riverbend.engine.compiled.operators.rows import (
     RANK,
@@ -82,7 +83,10 @@ class AggregationCompiler:
         admitted = self._admit_patients(max_step_count)
         parts = aggregation.keys, aggregation.contributions, aggregation.samples
         needed = [*list_columns(*list_expressions(parts)), RANK]
-        rows = self._create_compiler(admitted).lower_relation(aggregation.input, needed)
+        join = aggregation.find_bounded_join()
+        self._pair_bound = PairBound(join, aggregation.max_rows, self._find_start) if join else None
+        compiler = replace(self._create_compiler(admitted), pair_bound=self._pair_bound)
+        rows = compiler.lower_relation(aggregation.input, needed)
         with open_preheader():
             self._lacks_cell = MaskRegister()
         for sample in aggregation.samples:
@@ -222,13 +226,19 @@ class AggregationCompiler:
         ):
             needed = [*rows.probe_row(totals.compute_inputs), *[CELL] * is_clipped]
             rows, exceeded = self._bound_rows(order_rows(rows, needed), needed, limit)
+        if self._pair_bound and self._pair_bound.pair_count:
+            exceeded = self._pair_bound.pair_count > limit
         weight = _compute_clipping_factor(rows, aggregation.max_norm) if is_clipped else None
         with rows.iterate_rows() as (_, row):
             totals.add_row(row, weight, min(limit, rows.max_step_count))
         return exceeded | (weight < CLIPPING_UNIT) if weight else exceeded
 
+    def _find_start(self, count: Value) -> Value:
+        """Return the rank of the first of the rows that each patient keeps of count."""
+        return self._reader.read_seeds() * count // 2**16
+
     def _bound_rows(self, rows: Rows, needed: Needed, limit: int) -> tuple[Rows, Mask]:
-        """Keep the cyclic window of limit rows that starts at (seed * count) >> 16."""
+        """Keep a cyclic window of limit rows, and return the patients who lose some."""
         writer, max_count = RowWriter(rows.max_step_count), rows.max_step_count
         with rows.iterate_rows() as (_, row):
             counter = create_integer_register(0, max_count)
@@ -236,7 +246,7 @@ class AggregationCompiler:
             writer.append_step(row.mask, {**values, _POSITION: counter.read_value()})
             counter.add_value(to_value(1), row.mask)
         count = counter.read_value()
-        start = self._reader.read_seeds() * count // 2**16
+        start = self._find_start(count)
 
         def test_kept(row: Row) -> Mask:
             # Before the start, the difference wraps around, and adding the count undoes that.

@@ -15,8 +15,8 @@ from riverbend.engine.compiled.ir.values import (
     reduce_maximum,
     select_value,
 )
+from riverbend.engine.compiled.operators.join_conditions import JoinSides
 from riverbend.engine.compiled.operators.rows import Rows, create_single_rows, list_columns
-from riverbend.engine.compiled.operators.searched_joins import JoinSides
 from riverbend.engine.compiled.scalars.expressions import Row, evaluate, find_expression
 from riverbend.engine.compiled.scalars.lookups import look_up
 from riverbend.engine.compiled.scalars.tabulation import (

@@ -21,6 +21,7 @@ from riverbend.engine.compiled.operators.sorting import ChangeDetector, is_sorte
 from riverbend.engine.compiled.operators.windows import apply_window
 from riverbend.engine.compiled.scalars.doubles import round_double
 from riverbend.engine.compiled.scalars.expressions import (
+    ColumnReader,
     Row,
     coalesce_values,
     evaluate,
@@ -108,6 +109,11 @@ def group_rows(
 
     With may_be_empty and no keys, the aggregates also hold in the lanes without a row.
     """
+    invariants = rows.find_invariants(key.expression for key in keys)
+    constants: dict[Expression, ColumnReader] = {
+        key.output: invariants[key.expression] for key in keys if key.expression in invariants
+    }
+    keys = [key for key in keys if key.output not in constants]
     nodes = list(dict.fromkeys(key.expression for key in keys))
     aggregates = [*aggregates, *[Aggregate(ORDINAL, "min", ORDINAL)] * (ORDINAL in needed)]
     needs_rank = bool(keys) and RANK in needed and not rows.is_single
@@ -130,7 +136,7 @@ def group_rows(
     else:
         groups = replace(_reduce_runs(rows, nodes, simple), is_ordered=is_ordered)
     results |= {key.output: partial(_read_key, key.expression) for key in keys}
-    return groups.define_columns(results)
+    return groups.map_rows(lambda row: row.add_readers(constants)).define_columns(results)
 
 
 def compute_aggregates(rows: Rows, aggregates: Sequence[Aggregate]) -> dict[Expression, Value]:

@@ -10,6 +10,7 @@ from riverbend.engine.compiled.ir.memory import IndexArray, MaskRegister
 from riverbend.engine.compiled.ir.values import Value, to_boolean
 from riverbend.engine.compiled.operators.constant_tables import Candidates
 from riverbend.engine.compiled.operators.groups import compute_aggregates
+from riverbend.engine.compiled.operators.join_conditions import JoinSides
 from riverbend.engine.compiled.operators.rows import (
     ORDINAL,
     RANK,
@@ -24,7 +25,6 @@ from riverbend.engine.compiled.operators.rows import (
 from riverbend.engine.compiled.operators.searched_joins import (
     EXISTENCE,
     MATCH_COUNT,
-    JoinSides,
     search_matches,
     split_aggregates,
 )

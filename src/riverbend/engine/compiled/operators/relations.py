@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import replace
+from dataclasses import dataclass, replace
 
 from riverbend.engine.compiled.ir.control import ZERO, Scalar
 from riverbend.engine.compiled.ir.function import get_function
@@ -10,7 +10,9 @@ from riverbend.engine.compiled.ir.masks import FALSE, TRUE
 from riverbend.engine.compiled.ir.values import Value, broadcast_scalar, choose_element, to_value
 from riverbend.engine.compiled.operators.constant_tables import ConstantTable, find_candidates
 from riverbend.engine.compiled.operators.groups import group_rows, list_aggregate_inputs
+from riverbend.engine.compiled.operators.join_conditions import JoinSides
 from riverbend.engine.compiled.operators.joins import join_rows
+from riverbend.engine.compiled.operators.kept_pairs import PairBound, search_kept_pairs
 from riverbend.engine.compiled.operators.rows import (
     ORDINAL,
     RANK,
@@ -21,7 +23,6 @@ from riverbend.engine.compiled.operators.rows import (
     create_single_rows,
     list_columns,
 )
-from riverbend.engine.compiled.operators.searched_joins import JoinSides
 from riverbend.engine.compiled.operators.sorting import order_rows
 from riverbend.engine.compiled.operators.windows import apply_window, depends_on_ties, to_aggregate
 from riverbend.engine.compiled.scalars.expressions import create_reader, evaluate
@@ -54,14 +55,16 @@ def _select_columns(relation: Relation, *nodes: Expression | None) -> list[Expre
     return [column for column in list_columns(*nodes) if column in available]
 
 
+@dataclass(frozen=True)
 class RelationCompiler:
     """scan_rows returns the rows of a Scan in the current tile.
 
     pair_limits has the row limit of some joins, by the id of their left input.
     """
 
-    def __init__(self, scan_rows: Callable[[Scan], Rows], pair_limits: Mapping[int, int]) -> None:
-        self._scan_rows, self._pair_limits = scan_rows, pair_limits
+    scan_rows: Callable[[Scan], Rows]
+    pair_limits: Mapping[int, int]
+    pair_bound: PairBound | None = None
 
     def lower_relation(self, node: Relation, needed: Needed) -> Rows:
         """Return the rows of node, with at least the columns needed."""
@@ -71,7 +74,7 @@ class RelationCompiler:
     def _lower_node(self, node: Relation, needed: Needed) -> Rows:
         match node:
             case Scan():
-                return self._scan_rows(node)
+                return self.scan_rows(node)
             case Values():
                 return ConstantTable(node).list_rows()
             case Filter():
@@ -93,14 +96,14 @@ class RelationCompiler:
         """Lower relation so that its scans have no steps unless condition holds for the tile."""
 
         def scan_rows(scan: Scan) -> Rows:
-            rows = self._scan_rows(scan)
+            rows = self.scan_rows(scan)
             return (
                 rows
                 if rows.is_single
                 else replace(rows, step_count=condition.choose(rows.step_count, 0))
             )
 
-        return RelationCompiler(scan_rows, self._pair_limits)._lower_input(relation, *nodes)
+        return replace(self, scan_rows=scan_rows)._lower_input(relation, *nodes)
 
     def _lower_filter(self, node: Filter, needed: Needed) -> Rows:
         conditions = split_connective("and", node.condition)
@@ -184,12 +187,16 @@ class RelationCompiler:
                 else order_rows(right, right_inputs)
             )
         sides, candidates = JoinSides(left, right, set(get_columns(node.right))), None
+        bound = self.pair_bound
+        is_bounded = bound and bound.join is node and not (left.is_single or right.is_single)
+        if bound and is_bounded and (pairs := search_kept_pairs(sides, conditions, needed, bound)):
+            return pairs
         if isinstance(node.right, Values):
             candidates, conditions = find_candidates(ConstantTable(node.right), sides, conditions)
         # With one lane, each step of the pairs is a row, which the plan has limited.
         max_pair_count = math.inf
         if get_function().lane_count == 1:
-            max_pair_count = self._pair_limits.get(id(node.left), MAX_PATIENT_RELATION_ROWS)
+            max_pair_count = self.pair_limits.get(id(node.left), MAX_PATIENT_RELATION_ROWS)
         return join_rows(node, sides, conditions, aggregates, candidates, max_pair_count)
 
     def _lower_union(self, node: UnionAll, needed: Needed) -> Rows:

@@ -14,7 +14,7 @@ from riverbend.engine.compiled.ir.control import (
     loop_over,
     open_preheader,
 )
-from riverbend.engine.compiled.ir.function import Anchor, discard_lines
+from riverbend.engine.compiled.ir.function import Anchor, discard_lines, get_function
 from riverbend.engine.compiled.ir.masks import Mask, intersect_masks
 from riverbend.engine.compiled.ir.memory import IndexArray, ValueArray, VectorArray
 from riverbend.engine.compiled.ir.values import Value, broadcast_scalar, to_value
@@ -22,6 +22,7 @@ from riverbend.engine.compiled.scalars.expressions import (
     ColumnReader,
     InvariantReader,
     Row,
+    create_reader,
     evaluate,
     test_condition,
 )
@@ -104,6 +105,17 @@ class Rows:
         """Return inspect(row) for a row whose code is discarded."""
         with discard_lines():
             return inspect(self.read_numbered_row(ZERO))
+
+    def find_invariants(self, nodes: Iterable[Expression]) -> dict[Expression, ColumnReader]:
+        """Return the readers of those of nodes that have one value for all rows of a lane."""
+        first_number = get_function().create_number()
+        readers = self.probe_row(lambda row: {node: create_reader(node, row) for node in nodes})
+        # A later anchor is within the code that reads one step.
+        return {
+            node: reader
+            for node, reader in readers.items()
+            if isinstance(reader, InvariantReader) and reader.anchor.number < first_number
+        }
 
     def probe_values(self, nodes: Iterable[Expression]) -> list[Value]:
         """Return values that have only the types, ranges and flags of nodes."""

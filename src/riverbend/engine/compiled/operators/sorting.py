@@ -168,8 +168,10 @@ def sort_rows(rows: Rows, keys: Sequence[SortKey], needed: Needed) -> Rows:
     distinct_keys: dict[Expression, SortKey] = {}
     for key in keys:
         distinct_keys.setdefault(key.expression, key)
-    key_nodes = list_variables(*distinct_keys)
-    nodes, length = list_variables(*key_nodes, *needed), Counter()
+    invariants = rows.find_invariants(list_variables(*distinct_keys, *needed))
+    key_nodes = [node for node in list_variables(*distinct_keys) if node not in invariants]
+    nodes = [node for node in list_variables(*key_nodes, *needed) if node not in invariants]
+    length = Counter()
     with rows.iterate_rows() as (_, row):
         values = [evaluate(node, row) for node in nodes]
         codecs = create_codecs([distinct_keys[node] for node in key_nodes], row)
@@ -188,7 +190,8 @@ def sort_rows(rows: Rows, keys: Sequence[SortKey], needed: Needed) -> Rows:
 
     def read_row(step: Scalar) -> Row:
         mask = broadcast_scalar(step, 0, rows.max_step_count) < counts
-        return Row(mask, {node: partial(read_column, step, i) for i, node in enumerate(nodes)})
+        readers = {node: partial(read_column, step, index) for index, node in enumerate(nodes)}
+        return Row(mask, {**invariants, **readers})
 
     is_ordered = tuple(keys) == (SortKey(RANK),)
     flags = {"is_ordered": is_ordered, "is_compact": True, "is_dense": True}
@@ -221,7 +224,9 @@ def is_sorted_by(rows: Rows, keys: Sequence[SortKey]) -> bool:
     """Tell whether the steps of rows are in the order of keys."""
     if rows.is_single or tuple(keys) == rows.sorted_by[: len(keys)]:
         return True
-    return rows.is_ordered and rows.probe_row(partial(follows_row_order, keys))
+    invariants = rows.find_invariants(key.expression for key in keys)
+    keys = [key for key in keys if key.expression not in invariants]
+    return not keys or (rows.is_ordered and rows.probe_row(partial(follows_row_order, keys)))
 
 
 class ChangeDetector:

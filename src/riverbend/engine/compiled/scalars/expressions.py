@@ -152,19 +152,28 @@ def test_condition(node: Expression | None, row: Row) -> Mask:
     return TRUE if node is None else evaluate(node, row).is_true
 
 
+def _tabulate_key(node: Expression, row: Row) -> Value | None:
+    """Return node as a lookup in a short table, which replaces its arithmetic and the search."""
+    columns, parameters = find_leaves(node)
+    if len(columns) != 1 or parameters or node.type.kind not in ("integer", "date"):
+        return None
+    source = evaluate(columns[0], row)
+    match node:
+        case Call("date_trunc", (Constant(part), Column())):
+            is_short = part in dates.MONTH_COUNTS and source.valid == TRUE
+        case _:
+            is_short = not source.dictionary and source.high - source.low < _MAX_PERMUTED_RANGE
+            is_short &= get_function().instruction_set == "avx512"
+    return tabulate_expression(node, {columns[0]: source}) if is_short else None
+
+
 def find_expression(
     node: Expression, row: Row, items: Derived[Sequence[Any]], max_count: int
 ) -> Value:
     """Return the index of the value of node among up to max_count distinct items, or else NULL."""
     text, length = (node, None) if node in row.columns else match_prefix(node)
-    columns, parameters = find_leaves(text)
-    is_computed = text not in row.columns and text.type.kind == "integer" and not parameters
-    if is_computed and len(columns) == 1 and get_function().instruction_set == "avx512":
-        # One permutation replaces the arithmetic of a band and the search for it.
-        source = evaluate(columns[0], row)
-        is_small = not source.dictionary and source.high - source.low < _MAX_PERMUTED_RANGE
-        if is_small and (value := tabulate_expression(text, {columns[0]: source})):
-            return find_value(value, items, max_count)
+    if text not in row.columns and (value := _tabulate_key(text, row)):
+        return find_value(value, items, max_count)
     return find_value(evaluate(text, row), items, max_count, length)
 
 

@@ -69,12 +69,17 @@ def look_up(
 
     is_rank says that each entry equals the previous one or exceeds it by 1.
     """
-    if source := find_source(index):
+    if (source := find_source(index)) and not _is_identity(entries):
         return look_up(source[0], Derived(_compose_tables, source[1], entries), low, high)
     value = _emit_lookup(index, entries, low, high, is_rank)
     if value.low < value.high and value.operand != index.operand:
         memoize((_emit_lookup, value.operand), lambda: (index, entries))
     return value
+
+
+def _is_identity(entries: Derived[Any]) -> bool:
+    table = entries.compute_static() if entries.is_static else None
+    return table is not None and np.array_equal(table, np.arange(len(table)))
 
 
 def find_source(value: Value) -> tuple[Value, Derived[Any]] | None:
