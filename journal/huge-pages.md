@@ -26,13 +26,13 @@ Its 60 µs are within the interpreter's p, which was at least 136 µs even with 
 When all of the largest hospital was killed in a burst and restarted after 1 s, 0.5 added 17 s. The first job loaded all its segments in one thread, and the others waited for it.
 Segments now load on all cores, and a node starts to load its last selection before the group has a leader.
 
-These are the p99 of 150 runs, in seconds, at a load average of 70 to 90 on 32 cores, and 30 for the first figure of 0.5. Without a fault it was 2.2 to 4.0.
+These are the p99 of 150 runs, in seconds, at a load average of 70 to 90 on 32 cores, but 30 for 0.5 on 20 segments. Without a fault it was 2.2 to 4.0.
 
 | | 20 small segments, 8 workers | 5 real segments, 2 workers |
 |---|---|---|
 | 0.5 | 15.7, 20.1 | 9.2, 9.5 |
 | Loads on all cores | 12.6, 14.1 | |
-| And the stored selection | 10.3 to 11.4 | 9.0 to 11.5 |
+| And the stored selection | 10.3 to 11.4; 8.9 and 10.0 at a load of 40 | 9.0 to 11.5 |
 
 **The target of 3 s more is missed.** The nodes were down for 1 s, loaded their first segment 1.5 to 3 s after their start, and had a planning leader after about 4 s.
 A segment took 0.3 to 0.9 s to load, but earlier late loads had raised its padding from 0.6 s to between 1.4 and 2.6. Workers then map, which is padded to 0.15 s per nominal GB

@@ -23,6 +23,7 @@ It reproduced on three processes that saw 8 GiB, with two workers each, 27.7 mil
 
 The first version made the run wait for the preloader's loop, and hung in a test that had none. The demand now owns its eviction.
 That loop also waited for an idle hospital before it noticed a change, so under load the memory would never have returned.
+The leader at first decided from shares that were up to 5 s old, so a large plan could fail just after a load under traffic. That was found by reading, and not reproduced. It now asks the replicas first.
 
 ## Real sizes
 

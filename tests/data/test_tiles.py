@@ -1,4 +1,5 @@
 import collections
+import tarfile
 
 import numpy as np
 import pyarrow as pa
@@ -6,9 +7,12 @@ import pytest
 
 from riverbend.engine.synthetic import create_synthetic_snapshot
 from riverbend.model.schema import load_schema
-from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.array_groups import locate_group
+from riverbend.storage.format import MANIFEST_NAME
+from riverbend.storage.snapshot import Snapshot, open_snapshot
 from riverbend.storage.tiles import builder
 from riverbend.storage.tiles.arrangement import arrange_members
+from riverbend.storage.tiles.groups import list_source_groups, select_tile_groups
 from riverbend.storage.tiles.heavy_region import (
     COVERED_ROW_COUNT,
     THRESHOLD_DISTANCE,
@@ -24,6 +28,8 @@ from riverbend.storage.tiles.tile_set import (
 )
 from riverbend.storage.writer import write_snapshot
 from tests.data.samples import SCHEMA, generate_table
+from tests.formats.archives import ARCHIVE_NAMES
+from tests.formats.fixture import ARCHIVE_DIRECTORY
 
 ROW_LIMIT = SCHEMA.get_patient_row_limit()
 
@@ -201,3 +207,25 @@ def test_partition_is_found_only_if_it_has_all_admitted_rows():
     assert by_type.find_partition(["inpatient", "outpatient"]) is None
     assert by_type.has_columns({"visits": ["age", "visit_id"]})
     assert not by_type.has_columns({"visits": ["age"], "person": []})
+
+
+@pytest.mark.parametrize("archive_name", ARCHIVE_NAMES)
+def test_the_snapshot_of_each_release_has_tiles(tmp_path, archive_name):
+    with tarfile.open(ARCHIVE_DIRECTORY / archive_name) as archive:
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)
+        archive.extractall(tmp_path)
+    snapshot = open_snapshot(next(tmp_path.rglob(MANIFEST_NAME)).parent)
+    check_all_layouts(snapshot)
+    # A node derives each layout from only the stored groups that it needs.
+    manifest, schema = snapshot.manifest, snapshot.schema
+    for layout in list_tile_layouts(schema):
+        groups = select_tile_groups(schema, {schema.table: ["visit_id", "hba1c"]}, [layout])
+        partial_snapshot = Snapshot(snapshot.directory, snapshot.id, manifest)
+        for group in list_source_groups(schema, groups.values()):
+            ranges = locate_group(manifest, 0, group).ranges
+            content = b"".join(snapshot.segments[0].mapping[start:end] for start, end in ranges)
+            partial_snapshot.attach_chunk(0, group, memoryview(content))
+        tile_builder = builder.TileBuilder(partial_snapshot.get_tile_source(0), layout)
+        for column in ("visit_id", "hba1c"):
+            [(name, array)] = tile_builder.build_arrays(schema.table, column).items()
+            np.testing.assert_equal(array, snapshot.get_tile_set(0, layout).arrays[name])

@@ -82,16 +82,18 @@ def test_large_plan_waits_for_one_eviction_and_returns_the_memory(monkeypatch):
 
     async def refresh_replicas():
         events.append("refresh")
+        return GIB
 
     async def run_plans():
         working_set, _ = place_all_groups(8 * GIB, 5)
         loader = preloader.Preloader(working_set, select_arrays, map_on_workers, refresh_replicas)
         task = asyncio.create_task(loader.preload_arrays())
         await asyncio.sleep(0.01)
-        async with loader.provide_memory(ORDINARY_PLAN_BYTES, 0), loader.provide_memory(GIB, GIB):
-            assert events == []
-            async with loader.provide_memory(6 * GIB, GIB), loader.provide_memory(6 * GIB, GIB):
-                assert events == [*(("unmap", name, {GIB, 6 * GIB}) for name in "abc"), "refresh"]
+        async with loader.provide_memory(ORDINARY_PLAN_BYTES), loader.provide_memory(GIB):
+            assert events == ["refresh"]
+            async with loader.provide_memory(6 * GIB), loader.provide_memory(6 * GIB):
+                unmappings = [("unmap", name, {GIB, 6 * GIB}) for name in "abc"]
+                assert events[1:] == ["refresh", *unmappings, "refresh"]
         await has_returned.wait()
         task.cancel()
 

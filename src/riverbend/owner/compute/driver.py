@@ -249,8 +249,7 @@ class ComputeDriver:
         task = replace(task, array_groups=array_groups, publication_id=key.publication_id)
         fields = run.researcher, arrival_time, deadline, key.snapshot_id
         work = Work(task, *fields, parameters=encode(run.parameters), run_id=run.compute_id())
-        share_bytes = min((item[0] for item in self._memory_shares.values() if item), default=0)
-        async with self._preloader.provide_memory(limits.min_memory_bytes, share_bytes):
+        async with self._preloader.provide_memory(limits.min_memory_bytes):
             self._check_memory(limits.min_memory_bytes)
             candidate: Candidate = await self._run_dataset_work(
                 work, run.request_id, task.dataset, statistic
@@ -357,9 +356,10 @@ class ComputeDriver:
         async with asyncio.timeout(_MAPPING_TIMEOUT_SECONDS):
             await asyncio.gather(*calls, return_exceptions=True)
 
-    async def _refresh_replicas(self) -> None:
+    async def _refresh_replicas(self) -> int:
         await self._peers.refresh_statuses()
         self.update_workers()
+        return min((shares[0] for shares in self._memory_shares.values() if shares), default=0)
 
     def _check_memory(self, min_bytes: int) -> None:
         """Raise ExecutionError, before any row is read, if no worker has the memory for a plan."""

@@ -23,9 +23,8 @@ _EVICTION_TIMEOUT_SECONDS = 10.0
 class _PlanDemand:
     """The runs that need one amount of memory."""
 
+    eviction: asyncio.Task[None]
     run_count: int = 0
-    # None if the workers had that much already.
-    eviction: asyncio.Task[None] | None = None
 
 
 @dataclass
@@ -35,31 +34,26 @@ class Preloader:
     _working_set: WorkingSet
     _select_arrays: Callable[[str, tasks.SelectArrays], Awaitable[bool]]
     _map_on_workers: Callable[[str, tasks.MapArrays], Awaitable[None]]
-    # Updates the leader's knowledge of each replica's capacity and memory shares.
-    _refresh_replicas: Callable[[], Awaitable[None]]
+    # Updates the leader's knowledge of each replica's capacity and memory shares. It returns the
+    # bytes that the first worker of every replica has.
+    _refresh_replicas: Callable[[], Awaitable[int]]
     has_changed: asyncio.Event = field(default_factory=asyncio.Event)
     is_busy: bool = False
     # By min_memory_bytes.
     _demands: dict[int, _PlanDemand] = field(default_factory=dict)
 
     @contextlib.asynccontextmanager
-    async def provide_memory(self, plan_bytes: int, share_bytes: int) -> AsyncIterator[None]:
-        """Keep the arrays small enough for a run that needs plan_bytes, if that is possible.
-
-        share_bytes is what a worker on every replica has now. With less, wait for the eviction.
-        """
+    async def provide_memory(self, plan_bytes: int) -> AsyncIterator[None]:
+        """Keep the arrays small enough for a run that needs plan_bytes, if that is possible."""
         if plan_bytes <= ORDINARY_PLAN_BYTES:
             yield
             return
         if not (demand := self._demands.get(plan_bytes)):
-            demand = self._demands[plan_bytes] = _PlanDemand()
-            self.has_changed.set()
-            if plan_bytes > share_bytes:
-                demand.eviction = asyncio.create_task(self._evict_arrays())
+            eviction = asyncio.create_task(self._evict_arrays(plan_bytes))
+            demand = self._demands[plan_bytes] = _PlanDemand(eviction)
         demand.run_count += 1
         try:
-            if demand.eviction:
-                await asyncio.shield(demand.eviction)
+            await asyncio.shield(demand.eviction)
             yield
         finally:
             asyncio.get_running_loop().call_later(_RETENTION_SECONDS, self._end_run, plan_bytes)
@@ -82,7 +76,12 @@ class Preloader:
             finally:
                 preparation.cancel()
 
-    async def _evict_arrays(self) -> None:
+    async def _evict_arrays(self, plan_bytes: int) -> None:
+        # The known shares are seconds old, and arrays may have been loaded since.
+        share_bytes = await self._refresh_replicas()
+        self.has_changed.set()
+        if plan_bytes <= share_bytes:
+            return
         await asyncio.gather(*map(self._evict_on_replica, self._working_set.selections))
         await asyncio.sleep(MEASUREMENT_SECONDS)
         await self._refresh_replicas()
