@@ -91,9 +91,6 @@ class RecordedNetwork(msgspec.Struct):
         for request_id, state in self.request_states.items():
             if state != "pending":
                 requests.observe_outcome(request_id, state)
-            # A double loss can take these votes before the checker has seen a converted ledger.
-            for owner in requests.list_owners(request_id) if state == "integrated" else ():
-                checker.ledgers.excuses[owner].votes.add((request_id, True))
             # A rollback can lose these approvals before any converted ledger has shown them.
             for owner in requests.list_owners(request_id) if state == "integrated" else ():
                 checker.ledgers.excuses[owner].votes.add((request_id, True))
