@@ -7,6 +7,7 @@ import pytest
 
 from riverbend.importing.exclusions import compute_tokens, parse_identifiers
 from riverbend.importing.importer import import_files
+from riverbend.importing.mapping import Mapping
 from riverbend.model.schema import load_schema
 from riverbend.protocol.exclusion_calls import ExclusionList
 from riverbend.storage.snapshot import read_manifest
@@ -67,6 +68,18 @@ def test_the_snapshot_equals_that_of_an_export_without_the_patient(stored, liste
     assert "3 rows were left out, which belong to 1 of the 2 excluded patients" in report.notes
 
 
+@pytest.mark.parametrize("listed", [UUID, f'="{UUID}"'])
+@pytest.mark.parametrize("verbatim_columns", [(), ("patient_id",)])
+def test_a_uuid_matches_with_and_without_its_punctuation(listed, verbatim_columns, tmp_path):
+    report = import_patients(
+        tmp_path,
+        [UUID, UUID.replace("4000", "4001")],
+        mapping=Mapping(verbatim_columns=verbatim_columns),
+        exclusion_list=build_list([listed]),
+    )
+    assert report.row_count == 3
+
+
 def test_the_manifest_has_the_version_of_the_list(tmp_path):
     report = import_patients(tmp_path, ["1"], exclusion_list=build_list(["1"], "version"))
     assert report.row_count == 0
@@ -87,6 +100,6 @@ def test_one_text_is_no_list():
 def test_tokens_never_change_and_depend_on_the_key():
     texts = pa.array(["7", "-7", "P7", UUID, "Jos\u00e9"])
     tokens = compute_tokens(texts, KEY)
-    assert hashlib.sha256(tokens.tobytes()).hexdigest()[:16] == "41f70aefe884ca3a"
+    assert hashlib.sha256(tokens.tobytes()).hexdigest()[:16] == "930e2f41d6d4941d"
     assert list(compute_tokens(pa.array([7, -7]), KEY)) == list(tokens[:2])
     assert not set(tokens) & set(compute_tokens(texts, bytes(32)))

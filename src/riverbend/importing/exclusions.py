@@ -14,7 +14,11 @@ from riverbend.importing.texts import normalize_texts
 from riverbend.model.schema import Column
 from riverbend.protocol.exclusion_calls import ExclusionList
 from riverbend.storage.arrow_columns import Array
-from riverbend.storage.identifiers import fingerprint_identifiers, fold_identifiers
+from riverbend.storage.identifiers import (
+    fingerprint_identifiers,
+    fold_identifiers,
+    strip_uuid_punctuation,
+)
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import quote_value
 from riverbend.system.threads import ThreadPool
@@ -71,7 +75,7 @@ def compute_tokens(identifiers: pa.Array, key: bytes) -> Array:
     A token is half of an AES block, which even the key cannot decrypt.
     """
     if not pa.types.is_integer(identifiers.type):
-        identifiers = fold_identifiers(identifiers)
+        identifiers = fold_identifiers(strip_uuid_punctuation(identifiers))
     blocks = np.zeros((len(identifiers), 2), TOKEN_TYPE)
     blocks[:, 0] = fingerprint_identifiers(identifiers)
     ciphertext = Cipher(algorithms.AES(key), modes.ECB()).encryptor().update(blocks.tobytes())

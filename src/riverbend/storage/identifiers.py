@@ -95,10 +95,7 @@ def find_spelling_conflict(identifiers: pa.Array, patients: Array, is_checked: A
     encoded = identifiers.dictionary_encode()
     texts = encoded.dictionary
     if not is_checked.all():
-        # A verbatim column keeps the punctuation of UUIDs, which the others lose.
-        is_uuid = pc.match_substring_regex(texts, r"^\{?(-?[[:xdigit:]]{4}){8}\}?$")
-        digits = pc.replace_substring(pc.ascii_trim(texts, "{}"), "-", "")
-        texts = pc.if_else(is_uuid, digits, texts)
+        texts = strip_uuid_punctuation(texts)
     folded = fold_identifiers(texts).dictionary_encode()
     if len(folded.dictionary) == len(texts):
         return []
@@ -110,6 +107,12 @@ def find_spelling_conflict(identifiers: pa.Array, patients: Array, is_checked: A
     first_rows = rows[is_first].take(is_first.cumsum() - 1)
     conflicts = np.flatnonzero(is_checked[first_rows] & (spellings[first_rows] != spellings[rows]))
     return [int(first_rows[conflicts[0]]), int(rows[conflicts[0]])] if len(conflicts) else []
+
+
+def strip_uuid_punctuation(texts: pa.Array) -> pa.Array:
+    """Remove the hyphens and braces of UUIDs, which only a verbatim column keeps."""
+    is_uuid = pc.match_substring_regex(texts, r"^\{?(-?[[:xdigit:]]{4}){8}\}?$")
+    return pc.if_else(is_uuid, pc.replace_substring(pc.ascii_trim(texts, "{}"), "-", ""), texts)
 
 
 def fold_identifiers(texts: pa.Array) -> pa.Array:
