@@ -43,6 +43,14 @@ What remains of Large, by a sampling profile before the last row:
 | The rest of each report | 5% |
 | The log, replies, timers and freeing objects | 17% |
 
+## On real processes
+
+`benchmarks.hub --preset thousand --runs 5000` ran once for each version, with two gateways per replica, and everything on four shared cores. The leader's thread took 0.96 ms per run before and 0.56 after,
+and each follower nearly as much. Latencies on that machine showed only its load.
+
+A profile of such a backlog had **24% of the thread in the silence monitor**. Reports took over 2 s, so many hospitals seemed silent. Their runs were scanned every 50 ms, and each report made the
+monitor announce every stalled run again. The interval now grows with the items scanned, and a report affects only its own runs.
+
 ## Why not NumPy arrays
 
 A prototype kept one array row per run and owner, with one SQLite row per command. It had no feed, admission control, deadlines, archives or recovery. On three replicas, its leader's thread took:

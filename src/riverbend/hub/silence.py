@@ -13,7 +13,9 @@ from riverbend.protocol.closures import DELIVERED, PENDING
 from riverbend.protocol.hub_calls import OWNER_SILENCE_SECONDS
 from riverbend.system.timers import Timer
 
-_CHECK_INTERVAL_SECONDS = 0.05
+# The interval grows by the second value for each owner and inbox item that the last check has read. A
+# backlog of the hub makes many owners silent, and their checks would take a quarter of the thread.
+_CHECK_INTERVAL_SECONDS, _INTERVAL_SECONDS_PER_ITEM = 0.05, 50e-6
 
 
 class SilenceMonitor:
@@ -29,6 +31,7 @@ class SilenceMonitor:
         # Since when each owner has had a run and sent no report.
         self._waiting_times: dict[str, float] = {}
         self._stalled_sequences: set[int] = set()
+        self._item_count = 0
 
     def is_stalled(self, run: Run) -> bool:
         """Tell whether run has a partial, and awaits only silent owners."""
@@ -41,12 +44,14 @@ class SilenceMonitor:
         self._waiting_times.pop(owner, None)
         if owner in self.silent_owners:
             self.silent_owners.remove(owner)
-            self._stalled_sequences.clear()
+            runs = self._state.runs.inboxes[owner].values()
+            self._stalled_sequences.difference_update(run.sequence for run in runs)
 
     def schedule_check(self) -> None:
         """Keep checking for as long as a run is open."""
         if self._state.runs.running:
-            self._timer.schedule_after(_CHECK_INTERVAL_SECONDS)
+            scan_seconds = self._item_count * _INTERVAL_SECONDS_PER_ITEM
+            self._timer.schedule_after(_CHECK_INTERVAL_SECONDS + scan_seconds)
 
     def _check_owners(self) -> None:
         now, inboxes = self._get_time(), self._state.runs.inboxes
@@ -66,6 +71,7 @@ class SilenceMonitor:
             for owner in sorted(self.silent_owners)
             for run in inboxes[owner].values()
         }
+        self._item_count = len(inboxes) + sum(len(inboxes[owner]) for owner in self.silent_owners)
         for sequence, run in runs.items():
             if sequence in known_sequences or self.is_stalled(run):
                 self._stalled_sequences.add(sequence)
