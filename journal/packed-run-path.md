@@ -51,6 +51,9 @@ and each follower nearly as much. Latencies on that machine showed only its load
 A profile of such a backlog had **24% of the thread in the silence monitor**. Reports took over 2 s, so many hospitals seemed silent. Their runs were scanned every 50 ms, and each report made the
 monitor announce every stalled run again. The interval now grows with the items scanned, and a report affects only its own runs.
 
+Exchanges of deadlines took 4% more, since every admission of a backlog looks late. Their cost grows with the open runs and the square of the machines, so by calculation it would fill the thread
+with eight machines and 20,000 runs. Late admissions now start an exchange at most once per 0.5 ms for each open run. Meanwhile the replica with the earliest timer still closes each run.
+
 ## Why not NumPy arrays
 
 A prototype kept one array row per run and owner, with one SQLite row per command. It had no feed, admission control, deadlines, archives or recovery. On three replicas, its leader's thread took:

@@ -17,8 +17,12 @@ from riverbend.hub.proposals import BatchProposer
 from riverbend.hub.state.commands import ShareDeadlines
 from riverbend.node.store import Command
 from riverbend.system.errors import UnavailableError
+from riverbend.system.timers import Timer
 
 _REQUEST_INTERVAL_SECONDS = 1.0
+# In a backlog every admission is applied late, and every replica reads all open runs in each request
+# and answer. So such admissions cause a request only after this long for each open run.
+_BACKLOG_SECONDS_PER_RUN = 0.0005
 # Untimed runs wait this long for the other replicas' answers.
 _ANSWER_TIMEOUT_SECONDS = 0.5
 _POLL_SECONDS = 0.02
@@ -40,6 +44,15 @@ class DeadlineExchange:
         self._has_work = asyncio.Event()
         self._needs_request = self._needs_answer = False
         self._request_time = -math.inf
+        self._backlog_timer = Timer(self.request_times)
+        deadlines.on_late_timer = self._handle_late_timer
+
+    def _handle_late_timer(self, is_replayed: bool) -> None:
+        due_time = self._request_time + len(self._deadlines.expiry_times) * _BACKLOG_SECONDS_PER_RUN
+        if is_replayed or due_time <= self._loop.time():
+            self.request_times()
+        else:
+            self._backlog_timer.schedule_at(due_time)
 
     def request_times(self) -> None:
         """Ask the other replicas for their timers, because this one's may have started late."""

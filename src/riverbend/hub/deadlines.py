@@ -39,8 +39,9 @@ class Deadlines:
         clock_name: bytes,
     ) -> None:
         self.on_due: Callable[[], None] = lambda: None
-        # Called when a timer may have started late, and with each run whose timer is corrected.
-        self.on_late_timer: Callable[[], None] = lambda: None
+        # Called with is_replayed when a timer may have started late.
+        self.on_late_timer: Callable[[bool], None] = lambda _: None
+        # Called with each run whose timer is corrected.
         self.on_correction: Callable[[Run], None] = lambda _: None
         self.expiry_times: dict[str, float] = {}
         # The runs whose timer started with this process, and has not been corrected yet.
@@ -71,7 +72,7 @@ class Deadlines:
         duration_seconds = (run.deadline_milliseconds - run.waited_milliseconds) / 1000
         self._set_expiry_time(run.id, start_time + duration_seconds)
         if is_replayed or abs(self._get_unix_milliseconds() - run.admitted_at) > _LAG_MILLISECONDS:
-            self.on_late_timer()
+            self.on_late_timer(is_replayed)
 
     def _set_expiry_time(self, run_id: str, expiry_time: float) -> None:
         self.expiry_times[run_id] = expiry_time

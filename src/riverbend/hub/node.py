@@ -85,7 +85,6 @@ class HubNode(Node):
             state, self.credentials, self._proposer, commit, lambda: replica.is_leader
         )
         self._exchange = DeadlineExchange(self._deadlines, self._proposer, commit)
-        self._deadlines.on_late_timer = self._exchange.request_times
         self._deadlines.on_correction = self._feed.record_new_expiry
         state.on_deadlines = self._exchange.handle_command
         self._outage_timer = Timer(self._announce_outage)

@@ -1,0 +1,46 @@
+"""In a backlog every admission is applied late, and each exchange lists every open run."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from riverbend.hub.deadline_exchange import DeadlineExchange
+from riverbend.hub.deadlines import Deadlines
+from tests.hub.harness import STORE, HubHarness
+from tests.hub.test_silence_monitor import admit_runs, loop
+
+__all__ = ["loop"]
+
+
+@pytest.mark.parametrize(
+    ("run_count", "is_replayed", "expected_count"),
+    [(10, False, 9), (5000, False, 4), (5000, True, 9)],
+)
+def test_late_admissions_start_exchanges_at_a_bounded_cost(
+    loop, run_count, is_replayed, expected_count
+):
+    hub, request_times = HubHarness().integrate(), []
+    runs = admit_runs(hub, run_count)
+
+    async def track_late_runs():
+        async def commit_command(command):
+            request_times.append(loop.time())
+            exchange.handle_command(command)
+
+        deadlines = Deadlines(hub.state, lambda: True, lambda: 10**6, b"")
+        proposer = SimpleNamespace(
+            session=STORE, get_incarnation=lambda: 1, open_store=lambda: asyncio.sleep(0)
+        )
+        exchange = DeadlineExchange(deadlines, proposer, commit_command)
+        task = asyncio.create_task(exchange.exchange_times())
+        for run in runs:
+            deadlines.track_run(run, is_replayed)
+        for _ in range(90):
+            deadlines.track_run(runs[0], is_replayed)
+            await asyncio.sleep(0.1)
+        task.cancel()
+
+    loop.run_until_complete(track_late_runs())
+    assert request_times[0] < 0.1
+    assert len(request_times) == expected_count
