@@ -92,7 +92,7 @@ class VerdictRule:
             if answer is None and run_id in inbox and run_id not in runs.ids_with_closure:
                 outcomes.append(_OPEN)
             elif answer is None or not (run := inbox.get(run_id)):
-                outcomes.append(derive_verdict(runs.find_entry(run_id), owner))
+                outcomes.append(self._find_verdict(run_id, owner))
                 if isinstance(answer, bytes):
                     refused_deliveries.append(answer)
             elif isinstance(answer, bytes):
@@ -102,6 +102,13 @@ class VerdictRule:
                 runs.record_answer(run, owner, answer.reason)
                 outcomes.append(_REFUSED)
         return outcomes
+
+    def _find_verdict(self, run_id: str, owner: str) -> Outcome:
+        """An overloaded hub gets many repeated answers, so those to open runs read no table."""
+        run = self._runs.unfinished.get(run_id)
+        if run and run_id not in self._runs.ids_with_closure:
+            return derive_verdict(RunEntry(run.researcher, b"", [], run), owner)
+        return derive_verdict(self._runs.find_entry(run_id), owner)
 
     def expire_run(self, run_id: str) -> None:
         """Close a run at its deadline, without the owners that have not answered."""
