@@ -20,8 +20,8 @@ from riverbend.system.errors import UnavailableError
 from riverbend.system.timers import Timer
 
 _REQUEST_INTERVAL_SECONDS = 1.0
-# In a backlog every admission is applied late, and every replica reads all open runs in each request
-# and answer. So such admissions cause a request only after this long for each open run.
+# In a backlog every admission is applied late, and every replica reads all open runs in each
+# request and answer. So such admissions cause a request only after this long for each open run.
 _BACKLOG_SECONDS_PER_RUN = 0.0005
 # Untimed runs wait this long for the other replicas' answers.
 _ANSWER_TIMEOUT_SECONDS = 0.5

@@ -13,8 +13,8 @@ from riverbend.protocol.closures import DELIVERED, PENDING
 from riverbend.protocol.hub_calls import OWNER_SILENCE_SECONDS
 from riverbend.system.timers import Timer
 
-# The interval grows by the second value for each owner and inbox item that the last check has read. A
-# backlog of the hub makes many owners silent, and their checks would take a quarter of the thread.
+# The interval grows with the owners and inbox items that the last check has read. A backlog of the
+# hub makes many owners silent, and their checks would otherwise take a quarter of the thread.
 _CHECK_INTERVAL_SECONDS, _INTERVAL_SECONDS_PER_ITEM = 0.05, 50e-6
 
 
