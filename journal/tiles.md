@@ -21,12 +21,15 @@ and 1.98 by a power of two for each table, since each class has a partly filled 
 
 ## Heavy patients
 
-A patient with over 512 rows of a table is in tiles that take a fixed time. Their capacity is `patient_row_limit` steps plus the heavy rows over 32, rounded up at secret thresholds that lie
-524,288 rows apart. Up to 131,072 heavy rows in a segment pass none. A fixed share that refuses further rows was rejected, since 0.5 accepts them.
+A patient with over 128 rows of a table is in tiles that take a fixed time. With limits of 512, 256, 128 and 64, the median p of 130 compiled statistics was counted as 39, 20, 9.9 and 5.1 µs,
+and 0.4, 2.0, 6.8 and 17.7% of the synthetic rows were heavy. The other figures in this entry are for 512.
+
+Their capacity is `patient_row_limit` steps plus the heavy rows over 32, rounded up at secret thresholds that lie
+524,288 rows apart. Up to 786,432 heavy rows in a segment pass none. A fixed share that refuses further rows was rejected, since 0.5 accepts them.
 The thresholds come from the hospital's secret. With the salt, every import would draw them again.
 
-That is 36,864 steps in each segment of `visits`, or 15% of a full one, at the price of a worst-case step. It is also paid by a scan of a small partition.
-The limit's 16,384 steps cannot be rounded away, since one patient would then decide the capacity. One heavy region for the whole snapshot would pay them once, but needs a stored format.
+That is 57,344 steps in each segment of `visits`, or 23% of a full one. At about 50 ns for a worst-case step it takes 2.9 ms, which is more than the light tiles do. It is also paid by a scan of a small partition.
+The limit's 16,384 steps cannot be rounded away, since one patient would then decide the capacity. One heavy region for the whole snapshot would pay them and the distance once, which would about halve the time. It needs a stored format.
 
 ## Indexes
 
@@ -40,7 +43,7 @@ A scan can read only one partition, because a patient's bound needs all her rows
 | Emergency and inpatient together | 1.07 | 2.4 | **3.8** |
 | Each of the two | 1.06 | 2.4 | |
 
-The bold ones have 46.4 bytes, or 1.25 times the stored 37.0. Tiles have no row numbers, and a plan that read a column outside its index took 10 ms on the base layout, where the interpreter takes 0.4 to 3.
+The bold ones have 46.4 bytes, and 44.5 with the limit of 128 rows, which is 1.20 times the stored 37.0. Tiles have no row numbers, and a plan that read a column outside its index took 10 ms on the base layout, where the interpreter takes 0.4 to 3.
 So all columns were worth more than finer partitions. A layout for each nullable column was rejected: 77% of the rows have a blood pressure and 9% an HbA1c, and no public fact tells them apart.
 
 The 15 `omop` statistics of the examples and benchmarks read 15.5 bytes per row, against 21.7 stored. If every column were read in every layout, it would be 102 against 48.

@@ -119,7 +119,7 @@ def check_all_layouts(snapshot):
 
 @pytest.mark.parametrize(
     "row_counts",
-    [[1], [3] * 32, [1] * 70 + [2] * 33 + [16, 17, 18, 511, 512, 513, 2_000], [513, 600] * 17],
+    [[1], [3] * 32, [1] * 70 + [2] * 33 + [16, 17, 18, 127, 128, 129, 2_000], [129, 600] * 17],
     ids=["one row", "one tile", "mixed", "only heavy"],
 )
 def test_tiles_hold_every_row_once_and_in_order(tmp_path, row_counts):
@@ -164,7 +164,7 @@ def test_capacity_changes_only_at_secret_thresholds():
     keys = range(2_000)
     assert count_changes(0) == count_changes(COVERED_ROW_COUNT - ROW_LIMIT) == 0
     expected = len(keys) * ROW_LIMIT / THRESHOLD_DISTANCE
-    for row_count in range(COVERED_ROW_COUNT, 2_000_000, 170_001):
+    for row_count in range(COVERED_ROW_COUNT, 3_000_000, 170_001):
         assert expected / 2 < count_changes(row_count) < 1.5 * expected
     # No capacity shows where a threshold is.
     assert len({compute_heavy_capacity(1_000_000, ROW_LIMIT, b"%d" % key) for key in keys}) == 2

@@ -11,7 +11,8 @@ import hmac
 from riverbend.storage.tiles.tile_set import LANE_COUNT, LIGHT_ROW_LIMIT
 
 # Heavy patients with up to this many rows in a segment pass no threshold under any secret.
-COVERED_ROW_COUNT = 1 << 17
+# That is a tenth of a full one.
+COVERED_ROW_COUNT = 3 << 18
 # A patient passes a threshold with a probability of at most her rows over this distance.
 THRESHOLD_DISTANCE = 1 << 19
 

@@ -31,7 +31,7 @@ from numpy.typing import NDArray
 from riverbend.storage.format import ARRAY_ALIGNMENT, FILE_PADDING, StoredColumn
 
 LANE_COUNT = 32
-LIGHT_ROW_LIMIT = 512
+LIGHT_ROW_LIMIT = 128
 SEEDS_NAME, PARTITIONS_NAME, CAPACITY_NAME = "seeds", "partitions", "capacity"
 # A chunk starts with the name, type and length of each array, in JSON that spaces fill up.
 _HEADER_BYTES = 4096
