@@ -67,6 +67,7 @@ class YearSimulation:
         """slowdown is the mean factor by which waits for a core lengthen the scans of a burst."""
         self._design, self._size, self._patient_seconds = design, size, patient_seconds
         self._generator, self._slowdown = random.Random(seed), slowdown
+        self._seed = seed
         self._stall_generator, self._is_in_burst = random.Random(seed + 1), False
         create_hospital = HospitalModel if design == "jobs" else RoundHospital
         self.hospital = create_hospital(seed, size.worker_count)
@@ -134,7 +135,10 @@ class YearSimulation:
 
     def run_day(self, day_count):
         self.hospital.day_count = day_count
+        # Any 30 days have the same bursts, so that two months can be compared.
+        self._generator.seed(f"{self._seed}/{day_count % 30}")
         burst_waits = self.run_burst()
+        self._generator.seed(f"{self._seed}/{day_count}/lone")
         waits = self.run_lone_runs(self._size.daily_run_count - self._size.burst_run_count)
         for name in ("attempts", "rounds", "side_attempts", "releases", "stored_estimates"):
             getattr(self.hospital, name, []).clear()
