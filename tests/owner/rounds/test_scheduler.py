@@ -1,6 +1,7 @@
 """The round scheduler with modelled workers, in simulated time."""
 
 import collections
+import itertools
 import math
 import random
 import statistics
@@ -252,15 +253,18 @@ def test_each_replica_scans_only_the_segments_that_it_holds():
         assert list_part_segments(started, 3) == {"abc".index(started.replica.name)}
 
 
-def test_beyond_memory_each_segment_is_read_once_for_all_queued_runs():
+def test_beyond_memory_each_window_is_read_once_for_all_queued_runs():
     hospital = RoundHospital(worker_count=2, replica_names="a")
-    items = [create_known_statistic(hospital, 0.02, segment_count=6) for _ in range(10)]
+    # These cannot share a round.
+    bounds = [LIGHT_SECONDS, 1e-4, 4e-4] * 3
+    items = [create_known_statistic(hospital, 0.02, p, segment_count=6) for p in bounds]
     for item in items:
-        item.min_part_count, item.load_seconds = 2, 1.2
-    works = [hospital.submit_run(items[index % 10], 0.02) for index in range(40)]
-    hospital.run_for(10)
-    assert max(map(hospital.get_wait, works)) < 10
-    assert [list_part_segments(item, 6) for item in hospital.rounds] == [{n} for n in range(6)]
+        item.min_part_count, item.load_seconds = 3, 1.2
+    works = [hospital.submit_run(items[index % 9], 0.02) for index in range(40)]
+    hospital.run_for(30)
+    assert max(map(hospital.get_wait, works)) < 30
+    windows = itertools.groupby(list_part_segments(item, 3) for item in hospital.rounds)
+    assert [numbers for numbers, _ in windows] == [{0}, {1}, {2}]
 
 
 @pytest.mark.parametrize("slowdown", [1, 4], ids=["dedicated cores", "shared cores"])

@@ -169,8 +169,7 @@ def build_round(
         workers = {WorkerId(replica.name, index) for index in worker_indexes}
         needs_planning |= not workers <= batch.statistic.used_workers
     statistics = [item.batch.statistic for item in requests]
-    streamed = [item for item in statistics if item.min_part_count > 1]
-    other_seconds = max((s.load_seconds / s.limits.segment_count for s in streamed), default=0.0)
+    other_seconds = max(item.get_window_load_seconds() for item in statistics)
     fields = run_count, sensitivity_seconds, load_seconds + other_seconds, replica.slowdown
     quote = quote_round(statistics, *fields)
     if any(item.cost.needs_measurement() for item in statistics):
@@ -207,7 +206,7 @@ def build_round(
         now,
         load_seconds,
         expected_seconds,
-        is_predictable and not streamed,
+        is_predictable and not other_seconds,
         now + hedge_seconds + _PLANNING_SECONDS * (not is_known),
     )
 

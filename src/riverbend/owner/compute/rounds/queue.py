@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -31,13 +32,22 @@ class Statistic:
     load_seconds: float = 0.0
     # Set while the replicas divide the snapshot's segments among them.
     placement: Placement | None = None
-    # Above 1 while scans have to load their arrays.
+    # Above 1 while scans have to load their arrays. It is equal for all plans of a snapshot.
     min_part_count: int = 1
     # Counts the scans that may have been interrupted. Every worker then rebuilds its lookup
     # tables, so that a rebuild does not reveal an interrupt.
     plan_generation: int = 0
     # The workers that have scanned it, and so have its plan.
     used_workers: set[WorkerId] = field(default_factory=set)
+
+    def count_windows(self) -> int:
+        """Return the least number of rounds in which each reads one replica's loaded arrays."""
+        step = self.placement.count_ranges() if self.placement else 1
+        return step * math.ceil(self.min_part_count / step)
+
+    def get_window_load_seconds(self) -> float:
+        """Return the padded time for which one of those rounds may load arrays."""
+        return self.load_seconds / self.count_windows() * (self.min_part_count > 1)
 
     @property
     def is_wide(self) -> bool:
@@ -116,6 +126,15 @@ class Round:
         return max(self.expected_seconds, now - self.start_time)
 
 
+class Window(NamedTuple):
+    """One of Statistic.count_windows equal shares of a snapshot that exceeds a replica's memory."""
+
+    snapshot_id: str
+    number: int
+    # From then on it admits no new batch. Otherwise every run of an overload would start.
+    closing_time: float
+
+
 @dataclass(slots=True, eq=False)
 class Replica:
     """name is a peer's address, or "" for the leader. A replica that is down has no workers."""
@@ -125,6 +144,8 @@ class Replica:
     snapshot_ids: frozenset[str] = frozenset()
     memory_shares: Sequence[int] = ()
     round: Round | None = None
+    # The window that it has loaded last.
+    window: Window | None = None
     # The indexes of the workers that have a side task.
     side_task_workers: set[int] = field(default_factory=set)
     # Its elapsed time per estimated second, which includes waits for a core.

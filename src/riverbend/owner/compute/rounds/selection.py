@@ -7,7 +7,7 @@ from riverbend.owner.compute.deadlines import DeadlineError
 from riverbend.owner.compute.jobs import Work
 from riverbend.owner.compute.rounds.costs import weigh_runs
 from riverbend.owner.compute.rounds.layout import PART_OVERHEAD_SECONDS, ScanRequest
-from riverbend.owner.compute.rounds.queue import Batch, Replica, RunQueue, Statistic
+from riverbend.owner.compute.rounds.queue import Batch, Replica, RunQueue, Statistic, Window
 from riverbend.owner.compute.rounds.quotes import quote_round
 
 # Rounds that take over the first value leave one replica to shorter ones, and those that take over
@@ -23,6 +23,8 @@ _MAX_PATIENT_FACTOR = 4
 # A part waits for the replica that holds its segments until a round there takes this much longer
 # than loading them would.
 _PLACEMENT_SECONDS = 1.0
+# A snapshot's windows together admit new batches for this long, a third of the default deadline.
+_SWEEP_SECONDS = 10.0
 
 
 def estimate_delay_seconds(statistic: Statistic) -> float:
@@ -63,6 +65,8 @@ class RoundSelector:
         self._queue, self._replica, self._max_batch_count = queue, replica, max_batch_count
         self._groups: dict[Statistic, _Group] = {}
         self._first: ScanRequest | None = None
+        # The only window that the round may read.
+        self._window: Window | None = None
         self._worker_count = len(replica.list_idle_workers())
         # Of the selection so far: its batches, its distinct runs, the sums of their CPU times and
         # patient_seconds, its expected duration, and the limits of that.
@@ -72,8 +76,21 @@ class RoundSelector:
 
     def select_requests(self, may_take_wide_plan: bool) -> list[ScanRequest]:
         """Return the scans of the next round, if any. The runs of a new batch leave the queue."""
+        batches, replica = self._queue.order_batches(), self._replica
+        # All queued batches read the loaded window before the replica loads another.
+        if window := replica.window:
+            self._window, is_open = window, self._queue.now < window.closing_time
+            streamed = (item for item in batches if item.statistic.min_part_count > 1)
+            self._add_batches([b for b in streamed if b.part_count or is_open], may_take_wide_plan)
+        if not self._first:
+            self._window = None
+            self._add_batches([b for b in batches if b in self._queue.batches], may_take_wide_plan)
+        replica.window = self._window or replica.window
+        return [item for group in self._groups.values() for item in self._form_batches(group)]
+
+    def _add_batches(self, batches: list[Batch], may_take_wide_plan: bool) -> None:
         queue, skipped = self._queue, set[Statistic]()
-        for batch in queue.order_batches():
+        for batch in batches:
             statistic = batch.statistic
             is_skipped = statistic in skipped and not batch.part_count
             if is_skipped or (statistic.is_wide and not may_take_wide_plan):
@@ -85,7 +102,6 @@ class RoundSelector:
                     break
             elif self._batch_count >= self._max_batch_count:
                 break
-        return [item for group in self._groups.values() for item in self._form_batches(group)]
 
     def _get_max_seconds(self) -> float:
         """Return the longest round that this replica may start."""
@@ -121,6 +137,9 @@ class RoundSelector:
             group.runs.setdefault(work.parameters, []).append(batch)
             group.run_count += 1
         self._batch_count += 1
+        if not self._window and batch.statistic.min_part_count > 1:
+            closing_time = self._queue.now + _SWEEP_SECONDS / batch.statistic.count_windows()
+            self._window = Window(work.snapshot_id, _find_window(request), closing_time)
         return True
 
     def _has_capacity(self, group: _Group) -> bool:
@@ -149,8 +168,8 @@ class RoundSelector:
         if batch.failures.has_slow_compilation():
             seconds += batch.failures.compilation_seconds
         if self._first:
-            # Runs that share the load of a segment may take longer, since a load does too.
-            max_seconds = max(_ROUND_SECONDS, 4 * _get_segment_load_seconds(first.batch.statistic))
+            # Runs that share the load of a window may take longer, since a load does too.
+            max_seconds = max(_ROUND_SECONDS, 4 * first.batch.statistic.get_window_load_seconds())
             mean_seconds = self._seconds / self._run_count * batch.run_count
             if seconds - self._seconds <= _MAX_MARGINAL_SHARE * mean_seconds:
                 max_seconds = max(max_seconds, _MAX_ROUND_FACTOR * self._first_seconds)
@@ -196,10 +215,9 @@ class RoundSelector:
     def _may_scan(self, batch: Batch, index: int, count: int) -> bool:
         """Tell whether this round may have one of count equal shares of batch's patients."""
         statistic, queue = batch.statistic, self._queue
-        if self._first and statistic.min_part_count > 1:
-            # A round loads one segment, for all queued batches.
-            segment_count = statistic.limits.segment_count
-            if index * segment_count // count != _find_segment(self._first):
+        if (window := self._window) and statistic.min_part_count > 1:
+            number = index * statistic.count_windows() // count
+            if (batch.works[0].snapshot_id, number) != (window.snapshot_id, window.number):
                 return False
         if not (placement := statistic.placement) or count < len(placement.replicas):
             return True
@@ -254,18 +272,13 @@ class RoundSelector:
         return requests
 
 
-def _get_segment_load_seconds(statistic: Statistic) -> float:
-    is_streamed = statistic.min_part_count > 1
-    return statistic.load_seconds / statistic.limits.segment_count if is_streamed else 0.0
-
-
-def _find_segment(request: ScanRequest) -> int:
-    """Return the index of the first segment that request reads."""
+def _find_window(request: ScanRequest) -> int:
+    """Return the number of the window that request reads."""
     batch = request.batch
     index, count = request.round_index, request.round_count
     if batch.part_count:
         index, count = request.part_indexes.start, batch.part_count
-    return index * batch.statistic.limits.segment_count // count
+    return index * batch.statistic.count_windows() // count
 
 
 def _are_compatible(first: ScanRequest, batch: Batch) -> bool:
@@ -285,7 +298,5 @@ def _count_rounds(statistic: Statistic, worker_count: int) -> int:
     """Return in how many rounds a new batch is scanned."""
     seconds = max(_SCAN_SECONDS, _SCAN_DELAY_FACTOR * estimate_delay_seconds(statistic))
     count = max(round(statistic.cost.seconds / (worker_count * seconds)), 1)
-    step = statistic.placement.count_ranges() if statistic.placement else 1
-    if statistic.min_part_count > 1:
-        step = statistic.limits.segment_count
+    step = statistic.count_windows()
     return step * math.ceil(count / step)
