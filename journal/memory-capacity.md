@@ -25,6 +25,9 @@ The first version made the run wait for the preloader's loop, and hung in a test
 That loop also waited for an idle hospital before it noticed a change, so under load the memory would never have returned.
 The leader at first decided from shares that were up to 5 s old, so a large plan could fail just after a load under traffic. That was found by reading, and not reproduced. It now asks the replicas first.
 
+The arrays and the workers' shares at first added up to 108 to 112% of the memory, which only the gap between real and nominal sizes made safe.
+They now add up to 100% at most, as on small nodes before.
+
 ## Real sizes
 
 Synthetic data fills 40 to 65% of the nominal size, so one node holds files of only 30 to 50% of its memory. Three replicas divide

@@ -26,9 +26,9 @@ STORED_BYTES_PER_ROW = 37
 
 def place_all_groups(memory_bytes, segment_count, replicas="abc"):
     """Return the working set of nodes with default settings, and its plan's limits."""
-    working_set = WorkingSet(lambda _: {})
-    capacity = tasks.ArrayCapacity(choose_data_bytes(memory_bytes), 32_000)
-    resources = ReplicaResources(2, frozenset([SNAPSHOT_ID]), capacity)
+    working_set, worker_count = WorkingSet(lambda _: {}), choose_worker_count(memory_bytes, 64)
+    capacity = tasks.ArrayCapacity(choose_data_bytes(memory_bytes, worker_count), 32_000)
+    resources = ReplicaResources(worker_count, frozenset([SNAPSHOT_ID]), capacity)
     working_set.replicas = dict.fromkeys(replicas, resources)
     groups = tuple(enumerate(list_array_groups(SCHEMA)))
     limits = tasks.PlanLimits(0, 1, numbered_groups=groups, segment_count=segment_count)
@@ -59,6 +59,9 @@ def test_arrays_take_no_memory_that_a_plan_cannot_get_back(gibibytes, core_count
         sizes = memory_bytes, available_bytes, choose_worker_count(memory_bytes, core_count)
         empty, full = (divide_beside_arrays(*sizes, size) for size in (0, memory_bytes))
         assert min(full) >= min(*empty, ORDINARY_PLAN_BYTES)
+        for data_bytes in range(0, choose_data_bytes(memory_bytes, sizes[2]) + 1, GIB // 8):
+            shares = divide_beside_arrays(memory_bytes, math.inf, sizes[2], data_bytes)
+            assert data_bytes + sum(shares) <= memory_bytes
         for plan_bytes in (*range(GIB // 2, empty[0], GIB // 2), empty[0]):
             data_bytes = limit_data_bytes(*sizes, [plan_bytes, 100 * memory_bytes])
             assert divide_beside_arrays(*sizes, data_bytes)[0] >= plan_bytes

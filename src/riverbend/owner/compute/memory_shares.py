@@ -24,9 +24,12 @@ _STEP_BYTES = 256 << 20
 _MAX_DATA_SHARE = 3 / 4
 
 
-def choose_data_bytes(memory_bytes: int) -> int:
-    """Return the default data_memory_bytes."""
-    return int(memory_bytes * _MAX_DATA_SHARE)
+def choose_data_bytes(memory_bytes: int, worker_count: int) -> int:
+    """Return the default data_memory_bytes, which leaves each worker an ordinary plan's memory."""
+    max_bytes = min(
+        memory_bytes * _MAX_DATA_SHARE, memory_bytes - worker_count * ORDINARY_PLAN_BYTES
+    )
+    return max(int(max_bytes), _count_free_data_bytes(memory_bytes))
 
 
 def divide_beside_arrays(
@@ -34,13 +37,12 @@ def divide_beside_arrays(
 ) -> tuple[int, ...]:
     """Like divide_available_memory, beside arrays of the nominal size data_bytes.
 
-    available_bytes includes the arrays' memory. They never take that of ordinary plans.
+    available_bytes includes the arrays' memory.
     """
     # An operator who allows more than the default knows that the arrays are smaller than that.
-    data_bytes = min(data_bytes, choose_data_bytes(memory_bytes))
-    max_bytes = memory_bytes - math.ceil(worker_count * ORDINARY_PLAN_BYTES / _WORKERS_SHARE)
-    excess_bytes = max(min(data_bytes - _count_free_data_bytes(memory_bytes), max_bytes), 0)
-    sizes = memory_bytes - excess_bytes, available_bytes - excess_bytes
+    data_bytes = min(data_bytes, choose_data_bytes(memory_bytes, worker_count))
+    excess_bytes = max(data_bytes - _count_free_data_bytes(memory_bytes), 0)
+    sizes = memory_bytes - int(excess_bytes / _WORKERS_SHARE), available_bytes - excess_bytes
     return divide_available_memory(*sizes, worker_count)
 
 

@@ -17,7 +17,11 @@ from typing import NoReturn
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.arrays.load_padding import LoadPadding, create_mapping_padding
 from riverbend.owner.compute.arrays.selection_file import read_selections, write_selections
-from riverbend.owner.compute.memory_shares import choose_data_bytes, limit_data_bytes
+from riverbend.owner.compute.memory_shares import (
+    choose_data_bytes,
+    choose_worker_count,
+    limit_data_bytes,
+)
 from riverbend.owner.compute.tasks import ChunkKey
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.storage.array_groups import (
@@ -63,7 +67,9 @@ class ArrayCache:
         # The size of the loaded chunks, which is private.
         self.real_bytes = 0
         self._memory_bytes = read_memory_bytes()
-        self._configured_bytes = config.data_memory_bytes or choose_data_bytes(self._memory_bytes)
+        worker_count = config.worker_count or choose_worker_count(self._memory_bytes, count_cores())
+        default_bytes = choose_data_bytes(self._memory_bytes, worker_count)
+        self._configured_bytes = config.data_memory_bytes or default_bytes
         # This is lower while runs of plans with _plan_sizes need the memory.
         self._max_bytes = self._configured_bytes
         self._plan_sizes: frozenset[int] = frozenset()
