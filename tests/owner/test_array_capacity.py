@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -92,9 +93,9 @@ def test_large_plan_waits_for_one_eviction_and_returns_the_memory(monkeypatch):
         loader = preloader.Preloader(working_set, select_arrays, map_on_workers, refresh_replicas)
         task = asyncio.create_task(loader.preload_arrays())
         await asyncio.sleep(0.01)
-        async with loader.provide_memory(ORDINARY_PLAN_BYTES), loader.provide_memory(GIB):
+        async with loader.provide_memory(ORDINARY_PLAN_BYTES, 30), loader.provide_memory(GIB, 30):
             assert events == ["refresh"]
-            async with loader.provide_memory(6 * GIB), loader.provide_memory(6 * GIB):
+            async with loader.provide_memory(6 * GIB, 30), loader.provide_memory(6 * GIB, 30):
                 unmappings = [("unmap", name, {GIB, 6 * GIB}) for name in "abc"]
                 assert events[1:] == ["refresh", *unmappings, "refresh"]
         await has_returned.wait()
@@ -103,3 +104,19 @@ def test_large_plan_waits_for_one_eviction_and_returns_the_memory(monkeypatch):
     monkeypatch.setattr(preloader, "_RETENTION_SECONDS", 0)
     sizes, events, has_returned = {}, [], asyncio.Event()
     asyncio.run(asyncio.wait_for(run_plans(), 60))
+
+
+def test_uncharged_run_takes_no_memory_from_the_arrays():
+    async def run_plans():
+        select_arrays = AsyncMock(return_value=True)
+        callbacks = select_arrays, AsyncMock(), AsyncMock(return_value=GIB)
+        loader = preloader.Preloader(place_all_groups(8 * GIB, 5)[0], *callbacks)
+        async with loader.provide_memory(6 * GIB, 0.1):
+            select_arrays.assert_not_called()
+        with pytest.raises(tasks.ExecutionError):
+            async with loader.provide_memory(6 * GIB, 30):
+                raise tasks.ExecutionError("failed")
+        async with loader.provide_memory(5 * GIB, 30):
+            assert select_arrays.call_args.args[1].plan_sizes == {5 * GIB}
+
+    asyncio.run(run_plans())

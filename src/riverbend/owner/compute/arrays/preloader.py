@@ -15,8 +15,8 @@ from riverbend.system.errors import RiverbendError
 _POLL_INTERVAL_SECONDS, _RETRY_SECONDS = 0.1, 1.0
 # A large plan keeps its memory this long after a run, so that a series of runs evicts only once.
 _RETENTION_SECONDS = 30.0
-# Its first run waits at most this long for a replica to evict.
-_EVICTION_TIMEOUT_SECONDS = 10.0
+# Its first run expects to wait the first duration for a replica to evict, and at most the second.
+_MIN_EVICTION_SECONDS, _EVICTION_TIMEOUT_SECONDS = 1.0, 10.0
 
 
 @dataclass
@@ -43,9 +43,14 @@ class Preloader:
     _demands: dict[int, _PlanDemand] = field(default_factory=dict)
 
     @contextlib.asynccontextmanager
-    async def provide_memory(self, plan_bytes: int) -> AsyncIterator[None]:
-        """Keep the arrays small enough for a run that needs plan_bytes, if that is possible."""
-        if plan_bytes <= ORDINARY_PLAN_BYTES:
+    async def provide_memory(self, plan_bytes: int, spare_seconds: float) -> AsyncIterator[None]:
+        """Keep the arrays small enough for a run that needs plan_bytes, if that is possible.
+
+        spare_seconds is what its deadline leaves beside its scan. A run that cannot be in time
+        evicts nothing, and one that fails retains nothing, since neither is charged.
+        """
+        is_late = spare_seconds < _MIN_EVICTION_SECONDS and plan_bytes not in self._demands
+        if plan_bytes <= ORDINARY_PLAN_BYTES or is_late:
             yield
             return
         if not (demand := self._demands.get(plan_bytes)):
@@ -55,8 +60,10 @@ class Preloader:
         try:
             await asyncio.shield(demand.eviction)
             yield
-        finally:
-            asyncio.get_running_loop().call_later(_RETENTION_SECONDS, self._end_run, plan_bytes)
+        except BaseException:
+            self._end_run(plan_bytes)
+            raise
+        asyncio.get_running_loop().call_later(_RETENTION_SECONDS, self._end_run, plan_bytes)
 
     def _end_run(self, plan_bytes: int) -> None:
         self._demands[plan_bytes].run_count -= 1
