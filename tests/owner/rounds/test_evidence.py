@@ -68,7 +68,7 @@ def test_no_history_spends_more_than_the_log_and_the_year_allow(name, seed):
         # Each leader has its own clock.
         day_count = generator.uniform(-100, 1000)
         account = evidence.EvidenceAccount(
-            TERMS[name], lambda d=day_count: d, totals.append, max(totals)
+            TERMS[name], lambda d=day_count: d, totals.append, totals[-1]
         )
         stakes = []
         for _ in range(generator.randrange(60)):
@@ -79,8 +79,8 @@ def test_no_history_spends_more_than_the_log_and_the_year_allow(name, seed):
                 level = generator.choice([0, 0, 0, 1, None])
                 account.close_stake(stake := stakes.pop(0), level)
                 charged_evidence += 0 if level is None else stake.evidence / 4**level
-                assert charged_evidence <= max(totals) + 1e-12
-    assert 0.9 < max(totals) / TERMS[name].yearly_evidence < 1 + 1e-6
+                assert charged_evidence <= totals[-1] + 1e-12
+    assert 0.9 < totals[-1] / TERMS[name].yearly_evidence < 1 + 1e-6
 
 
 def spend_rounds(account, count, overrun_level, run_count=1):

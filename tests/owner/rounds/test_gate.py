@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import contextlib
 import random
 from types import SimpleNamespace
 
@@ -41,7 +42,10 @@ class Workers:
         self._end_times = collections.Counter()
         self._stopped_replies = {index: [] for index in stopped_indexes}
 
-    def call_worker(self, index, task):
+    def hold_workers(self, _):
+        return contextlib.nullcontext()
+
+    def call_held_worker(self, index, task):
         loop, [seconds] = asyncio.get_running_loop(), task.runs
         self.calls.append((round(get_time(), 5), bool(task.exact_parts)))
         if isinstance(seconds, Exception):

@@ -66,7 +66,7 @@ def test_random_traffic_ends_and_every_round_has_noise_for_its_layout(seed):
     assert len(hospital.releases) == 210
     parameters = {work.task.runs[0]: work.parameters for work in works}
     for started in hospital.rounds:
-        shifts, spent_evidence = collections.Counter(), 0.0
+        shifts = collections.Counter()
         account, stake = next(iter(started.stakes.items()))
         for batch, scan in zip(started.batches, started.call.scans, strict=True):
             assert len(scan.task.runs) <= batch.statistic.limits.max_run_count
@@ -74,8 +74,12 @@ def test_random_traffic_ends_and_every_round_has_noise_for_its_layout(seed):
             count = len({parameters[run] for run in scan.task.runs})
             shift = count * batch.statistic.limits.patient_seconds
             shifts.update(dict.fromkeys(scan.worker_indexes, shift))
-            spent_evidence += invert_noise_scale(shift, scan.cpu_noise_scale)
-        spent_evidence += invert_noise_scale(max(shifts.values()), started.call.noise_scale)
+        shift = max(shifts.values())
+        spent_evidence = invert_noise_scale(shift, started.call.noise_scale)
+        for scan in started.call.scans:
+            # Through a shared cache, every part of a scan can move by the round's sensitivity.
+            cpu_shift = shift * len(scan.worker_indexes)
+            spent_evidence += invert_noise_scale(cpu_shift, scan.cpu_noise_scale)
         assert spent_evidence <= stake.evidence * (1 + 1e-9)
         pairs = zip(started.batches, started.call.scans, strict=True)
         uses = [(batch.statistic, index) for batch, scan in pairs for index in scan.worker_indexes]
@@ -215,6 +219,8 @@ def test_invalid_run_fails_alone():
     hospital.run_for(5)
     assert [n for n, work in enumerate(works) if hospital.get_wait(work) == math.inf] == [7]
     assert type(hospital.releases[works[7]][1]) is tasks.ExecutionError
+    # The error hides whether another part of the scan was interrupted.
+    assert statistic.plan_generation > 0
 
 
 def test_large_plan_runs_only_on_workers_with_its_memory():

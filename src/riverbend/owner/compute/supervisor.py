@@ -6,7 +6,7 @@ import functools
 import logging
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -62,6 +62,7 @@ class WorkerSupervisor:
         self._template = template
         self._code = code
         self._processes: dict[int, _WorkerProcess] = {}
+        self._holds: dict[int, asyncio.Event] = {}
         self._release_timer = Timer(self._release_chunks)
         arrays.on_eviction = self._record_eviction
         arrays.measure_available_bytes = self._measure_available_bytes
@@ -113,8 +114,31 @@ class WorkerSupervisor:
         """Raise what call_worker would for a task that this replica's ledger does not authorize."""
         self._code.authorize_task(task)
 
+    @contextlib.contextmanager
+    def hold_workers(self, worker_indexes: Iterable[int]) -> Iterator[None]:
+        """Delay call_worker for these workers, whose reply would show when their scans end."""
+        self._holds = dict.fromkeys(worker_indexes, released := asyncio.Event())
+        try:
+            yield
+        finally:
+            self._holds = {}
+            released.set()
+
     def call_worker(self, worker_index: int, task: tasks.Task) -> "asyncio.Future[bytes]":
         """Authorize task, and return its encoded reply. A lost worker gives UnavailableError."""
+        if released := self._holds.get(worker_index):
+            self.check_task(task)
+            return asyncio.create_task(self._call_when_released(released, worker_index, task))
+        return self.call_held_worker(worker_index, task)
+
+    async def _call_when_released(
+        self, released: asyncio.Event, worker_index: int, task: tasks.Task
+    ) -> bytes:
+        await released.wait()
+        return await self.call_worker(worker_index, task)
+
+    def call_held_worker(self, worker_index: int, task: tasks.Task) -> "asyncio.Future[bytes]":
+        """Like call_worker, for the caller of hold_workers."""
         assignment = self._code.authorize_task(task)
         loads = self.arrays.request_chunks(task)
         if all(load.done() for load in loads.values()):

@@ -60,3 +60,7 @@ class ExecuteRound(Call[RoundResult], frozen=True):
     noise_scale: _Seconds
     # By level, the time past which a draw is an overrun. The first is the padded duration.
     thresholds: Annotated[list[_Seconds], msgspec.Meta(min_length=1, max_length=MAX_LEVEL_COUNT)]
+
+    def collect_worker_indexes(self) -> set[int]:
+        """Return the workers that have a part."""
+        return {index for scan in self.scans for index in scan.worker_indexes}

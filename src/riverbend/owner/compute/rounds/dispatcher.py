@@ -4,7 +4,7 @@ import asyncio
 import calendar
 import functools
 import weakref
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 from riverbend.node.base import get_unix_milliseconds
@@ -26,6 +26,27 @@ from riverbend.protocol.encoding import encode
 from riverbend.system.errors import RiverbendError, UnavailableError
 
 _DAY_SECONDS = 86_400
+
+
+class _StoredTotal:
+    """The log only raises values, so a total that can fall is the difference of two."""
+
+    def __init__(
+        self, name: str, read: Callable[[str], float], store: Callable[[str, float], None]
+    ) -> None:
+        self._name, self._returned_name, self._store = name, f"{name}/returned", store
+        self._staked_evidence, self._returned_evidence = read(name), read(self._returned_name)
+
+    def get_evidence(self) -> float:
+        return self._staked_evidence - self._returned_evidence
+
+    def store_evidence(self, evidence: float) -> None:
+        if (change := evidence - self.get_evidence()) > 0:
+            self._staked_evidence += change
+            self._store(self._name, self._staked_evidence)
+        elif change < 0:
+            self._returned_evidence -= change
+            self._store(self._returned_name, self._returned_evidence)
 
 
 @dataclass
@@ -83,11 +104,13 @@ class RoundDispatcher(Dispatcher[Statistic]):
         read_evidence = functools.partial(self._read_evidence, year, dataset)
         share = 1 - sum(map(read_evidence, padding_names)) / max_padding_evidence
         start_time = calendar.timegm((year, 1, 1, 0, 0, 0))
+        store_evidence = functools.partial(self._store_evidence, year, dataset)
+        total = _StoredTotal(name, read_evidence, store_evidence)
         account = self._accounts[year, dataset, name] = EvidenceAccount(
             terms._replace(yearly_evidence=terms.yearly_evidence * max(share, 1e-9)),
             lambda: (get_unix_milliseconds() / 1000 - start_time) / _DAY_SECONDS,
-            functools.partial(self._store_evidence, year, dataset, name),
-            read_evidence(name),
+            total.store_evidence,
+            total.get_evidence(),
         )
         return account
 

@@ -54,8 +54,9 @@ class AccountTerms(NamedTuple):
     # A lone run of a plan with this patient_seconds stakes _MAX_STAKED_SHARE.
     unit_patient_seconds: float
     max_margin_scale_count: float
-    # Whether the log also covers the stakes of running rounds, which a failover then forfeits.
-    stores_stakes: bool = True
+    # The log covers the stakes of running rounds, which a new leader counts as spent. If they are
+    # too large to forfeit after every leader, each is taken off the log when its round ends.
+    returns_stakes: bool = False
 
 
 # The yearly limits add up to (4.4, 1e-5)-DP. The first account accrues the deposits of 2,000 runs
@@ -63,7 +64,7 @@ class AccountTerms(NamedTuple):
 ACCOUNT_TERMS = {
     "rounds/ordinary": AccountTerms(128e-6, 0.55, 30 / 396, 40_000, 1 / 4, 128e-6, 11),
     "rounds/wide": AccountTerms(0.012, 0.17, 30 / 396, 20_000, 1, 0.002, 11),
-    "rounds/widest": AccountTerms(math.inf, 0.13, 3 / 4, 70_000, 1, 0.2, 8.5, False),
+    "rounds/widest": AccountTerms(math.inf, 0.13, 3 / 4, 70_000, 1, 0.2, 8.5, True),
 }
 
 
@@ -76,9 +77,7 @@ def choose_account_name(patient_seconds: float) -> str:
 def derive_statistic_terms(terms: AccountTerms) -> AccountTerms:
     """Return the terms of one statistic's own account, which starts with the stakes of terms."""
     initial_share = min(terms.initial_share * terms.yearly_evidence / MAX_STATISTIC_EVIDENCE, 3 / 4)
-    return terms._replace(
-        yearly_evidence=MAX_STATISTIC_EVIDENCE, initial_share=initial_share, stores_stakes=False
-    )
+    return terms._replace(yearly_evidence=MAX_STATISTIC_EVIDENCE, initial_share=initial_share)
 
 
 class Stake(NamedTuple):
@@ -100,7 +99,8 @@ class EvidenceAccount:
     """The spent evidence and the stakes of running rounds stay below terms.yearly_evidence.
 
     get_day_count returns the days since the start of the budget year. store_evidence proposes a
-    new total to the log, ahead of every later hold and decline.
+    new total to the log, ahead of every later hold and decline. It is lower than the last only with
+    terms.returns_stakes.
     """
 
     def __init__(
@@ -164,8 +164,10 @@ class EvidenceAccount:
         self._refill_day_count = day_count
 
     def _update_log(self) -> None:
-        evidence = self.spent_evidence + self._staked_evidence * self.terms.stores_stakes
-        if evidence > self._stored_evidence:
+        evidence = self.spent_evidence + self._staked_evidence
+        if self.terms.returns_stakes:
+            self._store_evidence(evidence)
+        elif evidence > self._stored_evidence:
             balance = min(self._get_usable_balance(), self._get_unspent_evidence())
             self._stored_evidence = evidence + _LEASE_SHARE * balance
             self._store_evidence(self._stored_evidence)

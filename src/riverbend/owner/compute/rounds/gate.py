@@ -92,15 +92,21 @@ class RoundGate:
 
     async def _execute_round(self, call: ExecuteRound) -> RoundResult:
         async with self._lock:
-            start_time = time.monotonic()
-            _record_round("started", call, node_worker_count=self._supervisor.worker_count)
+            # A new leader does not know that these workers are busy.
+            with self._supervisor.hold_workers(call.collect_worker_indexes()):
+                result = await self._scan_rows(call)
             # Sealing follows the release time, since an interrupted scan would omit it.
-            outcomes = await self._run_tasks([_list_parts(scan) for scan in call.scans])
-            result = draw_result(call, time.monotonic() - start_time, outcomes, self._generator)
-            _record_scans(call, outcomes, result)
-            await sleep_until(start_time + result.seconds)
-            _record_round("freed", call)
             return replace(result, scans=await self._seal_scans(call.scans, result.scans))
+
+    async def _scan_rows(self, call: ExecuteRound) -> RoundResult:
+        start_time = time.monotonic()
+        _record_round("started", call, node_worker_count=self._supervisor.worker_count)
+        outcomes = await self._run_tasks([_list_parts(scan) for scan in call.scans])
+        result = draw_result(call, time.monotonic() - start_time, outcomes, self._generator)
+        _record_scans(call, outcomes, result)
+        await sleep_until(start_time + result.seconds)
+        _record_round("freed", call)
+        return result
 
     async def _seal_scans(self, scans: list[Scan], results: list[ScanResult]) -> list[ScanResult]:
         """Replace the exact values of each scan of all parts with its candidates."""
@@ -138,7 +144,7 @@ class RoundGate:
 
     def _call_worker(self, index: int, task: tasks.ComputePartials) -> "asyncio.Future[bytes]":
         try:
-            return self._supervisor.call_worker(index, task)
+            return self._supervisor.call_held_worker(index, task)
         except RiverbendError as error:
             reply: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
             reply.set_exception(error)
@@ -186,7 +192,7 @@ def _record_scans(
     _record_round(
         "scanned",
         call,
-        held_worker_count=len({index for scan in call.scans for index in scan.worker_indexes}),
+        held_worker_count=len(call.collect_worker_indexes()),
         cpu_seconds=sum(map(_get_cpu_seconds, replies)),
         scan_seconds=sum(item.wall_seconds for item in replies),
         noise_scale=call.noise_scale,

@@ -177,11 +177,11 @@ def build_round(
         # A lower estimate could save at most load_seconds.
         if MEAN_SCALE_COUNT * measuring.noise_scale < _MAX_MEASURING_DELAY_FACTOR * load_seconds:
             quote = measuring
-    # Another scan of the round can slow this one for as long as the patient prolongs the other.
-    shared_seconds = sensitivity_seconds * (len(requests) > 1)
     scans = []
     for request, worker_indexes in zip(requests, assigned, strict=True):
-        shift = request.get_patient_seconds() + shared_seconds
+        # Each of its parts is slowed for as long as the patient prolongs any other worker.
+        shift = len(worker_indexes) * sensitivity_seconds
+        shift += request.get_patient_seconds() * (len(requests) > 1)
         scale = compute_noise_scale(shift, quote.cpu_evidence / len(requests))
         scans.append(Scan(_build_task(request, quote, scale, now), worker_indexes, scale))
     failures = requests[0].batch.failures

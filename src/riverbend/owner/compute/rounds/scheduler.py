@@ -269,9 +269,9 @@ class RoundScheduler:
             batch.failures,
             batch.statistic.limits.min_memory_bytes,
         )
+        # Its other parts may have been interrupted.
+        _discard_plans(batch.statistic, scan)
         if isinstance(error, UnavailableError):
-            # Its other parts may have been interrupted.
-            _discard_plans(batch.statistic, scan)
             replica.ready_time = queue.now + LOSS_BACKOFF_SECONDS
         if not batch.is_needed():
             return

@@ -1,0 +1,127 @@
+"""What a new leader sees of the previous one's running scan, and counts as spent."""
+
+import asyncio
+import random
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+
+from riverbend.owner.compute import dispatcher, padded_dispatcher, supervisor, tasks
+from riverbend.owner.compute.dispatcher import StatisticKey
+from riverbend.owner.compute.jobs import Work, WorkerId
+from riverbend.owner.compute.rounds import dispatcher as round_dispatcher
+from riverbend.owner.compute.rounds import gate
+from riverbend.owner.state.commands import Candidate
+from riverbend.protocol.encoding import Signed, decode, encode
+from tests.owner.state_harness import OwnerHarness
+from tests.simulation.simulated_time import run_in_simulated_time
+
+SNAPSHOT_ID, YEAR = "5" * 64, 2030
+KEY = StatisticKey(YEAR, "hospital/visits", b"code", SNAPSHOT_ID, "1")
+
+
+def get_time():
+    return asyncio.get_running_loop().time()
+
+
+@pytest.fixture(autouse=True)
+def simulate_clock(monkeypatch):
+    for module in (gate, padded_dispatcher, supervisor):
+        monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=get_time))
+    for module in (gate, padded_dispatcher):
+        monkeypatch.setattr(
+            module, "random", SimpleNamespace(SystemRandom=lambda: random.Random(1))
+        )
+    for module in (dispatcher, round_dispatcher):
+        monkeypatch.setattr(module, "get_unix_milliseconds", lambda: 0)
+    monkeypatch.setattr(gate, "sleep_until", lambda time: asyncio.sleep(time - get_time()))
+    monkeypatch.setattr(supervisor.WorkerSupervisor, "memory_shares", (2**30,))
+
+
+class Worker:
+    """Executes its tasks in order. Only a scan takes time."""
+
+    is_closed = False
+
+    def __init__(self, scan_seconds):
+        self._scan_seconds, self._end_time = scan_seconds, 0.0
+
+    def call(self, body):
+        loop, task, seconds = asyncio.get_running_loop(), decode(body, tasks.Assignment).task, 0.0
+        reply = tasks.PlanLimits(0.2, 1)
+        if isinstance(task, tasks.ComputePartials):
+            seconds = self._scan_seconds * (not task.exact_parts)
+            reply = tasks.Computed([Candidate("", b"", b"", b"")], b"values", seconds, seconds)
+        self._end_time = max(self._end_time, get_time()) + seconds
+        loop.call_at(self._end_time, (future := loop.create_future()).set_result, encode(reply))
+        return future
+
+
+class Node:
+    """One node with one worker, on which successive leaders share a log."""
+
+    def __init__(self, design, scan_seconds):
+        code = SimpleNamespace(authorize_task=lambda task: tasks.Assignment(task, b""))
+        template = mock.Mock(get_process_id=lambda _: 0)
+        workers = supervisor.WorkerSupervisor(
+            template, code, mock.Mock(request_chunks=lambda _: {}), 1
+        )
+        workers._processes[0] = supervisor._WorkerProcess(Worker(scan_seconds))
+        self._design, self._workers, self._gate = design, workers, gate.RoundGate(workers)
+        self._state = mock.Mock(slots=OwnerHarness.create_empty().state.slots)
+        self._state.budgets.year = YEAR
+        self.release_times = {}
+
+    def create_leader(self):
+        def record_release(work, _):
+            self.release_times[work] = round(get_time(), 3)
+
+        def commit_command(command):
+            self._state.slots.raise_slot(YEAR, command)
+
+        fields = self._state, commit_command, self._workers, None, record_release, None
+        if self._design == "rounds":
+            leader = round_dispatcher.RoundDispatcher(*fields, self._gate)
+        else:
+            leader = padded_dispatcher.PaddedDispatcher(*fields)
+        leader.set_workers({WorkerId("", 0): frozenset([SNAPSHOT_ID])}, {})
+        return leader
+
+    def start_run(self):
+        """Have a new leader start a scan that one patient may prolong by 0.2 s."""
+        leader = self.create_leader()
+        task = tasks.ComputePartials(KEY.dataset, SNAPSHOT_ID, [Signed(b"", b"", b"")], bytes(32))
+        work = Work(task, "rika", get_time(), get_time() + 60, SNAPSHOT_ID)
+        leader.add_work(work, leader.create_statistic(KEY, tasks.PlanLimits(0.2, 1)))
+
+
+@pytest.mark.parametrize(
+    "design",
+    ["rounds", pytest.param("jobs", marks=pytest.mark.xfail(reason="only rounds hold a worker"))],
+)
+def test_task_of_a_new_leader_does_not_show_the_end_of_a_scan(design):
+    async def measure_probe(scan_seconds):
+        node = Node(design, scan_seconds)
+        node.start_run()
+        await asyncio.sleep(0.5)
+        probe = Work(tasks.PlanStatistic("request", KEY.dataset, SNAPSHOT_ID), "rika", get_time())
+        node.create_leader().add_work(probe, None)
+        await asyncio.sleep(50)
+        return node.release_times[probe]
+
+    assert run_in_simulated_time(measure_probe(1.0)) == run_in_simulated_time(measure_probe(1.2))
+
+
+def test_new_leader_counts_the_stake_of_a_round_until_it_ends():
+    async def list_spent_evidence():
+        node, totals = Node("rounds", 1.0), []
+        node.start_run()
+        for seconds in (0.5, 50):
+            await asyncio.sleep(seconds)
+            statistic = node.create_leader().create_statistic(KEY, tasks.PlanLimits(0.2, 1))
+            totals.append((statistic.account.spent_evidence, statistic.own_account.spent_evidence))
+        return totals
+
+    running, ended = run_in_simulated_time(list_spent_evidence())
+    assert min(running) > 0.015 and ended == pytest.approx((0, 0), abs=1e-11)
