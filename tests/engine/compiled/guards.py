@@ -41,7 +41,8 @@ def copy_guarded(array, padding_bytes=0):
     protect_page(memory, 0)
     protect_page(memory, PAGE_BYTES + size)
     start = PAGE_BYTES + size - padding_bytes - array.nbytes
-    copy = memory[start : start + array.nbytes].view(array.dtype)
+    # An empty slice would have the address of the first page.
+    copy = np.frombuffer(memory, array.dtype, len(array), start)
     copy[:] = array
     return copy
 

@@ -24,6 +24,7 @@ from tests.engine.compiled.guards import guard_memory
 from tests.engine.compiled.harness import assert_same_sql, assert_same_values, compile_here
 from tests.engine.compiled.test_operators import FRAMES, LINKS, build_search_sql, build_window_sql
 from tests.examples import OMOP_EXAMPLE_PATHS
+from tests.query import clinic
 from tests.query.generator import generate_rows, write_rows
 from tests.query.harness import compile_sql
 
@@ -101,6 +102,11 @@ def test_an_index_is_read_only_if_it_has_all_rows(condition, column, snapshot):
     assert_same_sql(snapshot, sql, 2)
     run = executor.BoundRun(compile_here(compile_sql(sql), {}, snapshot), {})
     assert run.partition.layout.index_column == column
+
+
+def test_a_table_without_rows(tmp_path):
+    snapshot = clinic.write_tables(clinic.generate_tables(0) | {"people": []}, tmp_path)
+    assert_same_sql(snapshot, "SELECT count(*) FROM visits ANTI JOIN people USING (patient_id)")
 
 
 def test_different_statistics_share_a_pass(snapshot, monkeypatch):
