@@ -35,7 +35,7 @@ from riverbend.storage.snapshot import Snapshot, open_snapshot
 from riverbend.storage.tiles import tile_set as tiles
 
 Codes = Mapping[str, NDArray[Any]]
-_SAMPLE_ROW_COUNT, _LIGHT_TILE_COUNT, _REPEAT_COUNT = 60_000, 24, 5
+_SAMPLE_ROW_COUNT, _LOW_TILE_COUNT, _REPEAT_COUNT = 60_000, 128, 5
 
 
 def find_selected_rows(case: Case, snapshot: Snapshot, codes: Codes, run: Parameters) -> list[Any]:
@@ -108,22 +108,25 @@ def measure_tile_seconds(
 
 
 def measure_case(case: Case, snapshot: Snapshot, codes: Codes, timer: Timer) -> list[float]:
-    """Return p, the binding's share, and each region's counted and measured tile, in seconds."""
+    """Return the columns that main prints, in seconds."""
     parameters = draw_parameters(case.statistic, random.Random(case.name))
     compiled, selections = case.compiled, find_selected_rows(case, snapshot, codes, parameters)
     run = BoundRun(compiled, parameters)
     run.partition = run.partition._replace(number=0)
     results = [compiled.count_scan_seconds(), compiled.count_binding_seconds()]
-    for region, kernel in (("light", compiled.kernels[0]), ("heavy", compiled.kernels[-1])):
-        shape = (
-            _LIGHT_TILE_COUNT if region == "light" else 1,
-            kernel.max_step_count,
-            tiles.LANE_COUNT,
-        )
+    low_count, high_count = (kernel.max_step_count for kernel in compiled.kernels)
+
+    def measure_step_seconds(region: str, tile_count: int, step_count: int) -> float:
+        shape = tile_count, step_count, tiles.LANE_COUNT
         variants = draw_hostile_codes(snapshot, codes, selections, shape)
         tile_sets = (build_full_tiles(snapshot, item, region == "heavy") for item in variants)
-        seconds = max(measure_tile_seconds(run, item, region, timer) for item in tile_sets)
-        results += kernel.count_tile_seconds(), seconds
+        return max(measure_tile_seconds(run, x, region, timer) for x in tile_sets) / step_count
+
+    light_seconds = low_count * measure_step_seconds("light", _LOW_TILE_COUNT, low_count)
+    shapes = (1, high_count), (_LOW_TILE_COUNT, low_count + 1)
+    heavy_seconds = max(measure_step_seconds("heavy", *shape) for shape in shapes)
+    results += compiled.kernels[0].count_tile_seconds(), light_seconds
+    results += 1000 * compiled.heavy_step_seconds, 1000 * heavy_seconds
     return results
 
 
@@ -139,7 +142,9 @@ def main() -> int:
         snapshot = open_snapshot(Path(name, snapshot_id))
         columns = (snapshot.columns[item.name] for item in snapshot.schema.columns[1:])
         codes = {column.name: snapshot.segments[0].read_codes(column) for column in columns}
-        print(f"{'us':36} p of the scan and of binding; light and heavy tile, counted and measured")
+        print(
+            "us: p of the scan and of binding; then counted and measured: a light tile; 1,000 heavy steps"
+        )
         for directory in options.directories:
             for case in load_cases(directory, snapshot, options):
                 if case.compiled.kernels[-1].lane_count < tiles.LANE_COUNT:

@@ -157,7 +157,8 @@ def test_heavy_tiles_take_the_time_of_their_capacity(snapshot, monkeypatch):
     )
     executor.scan_morsels([run], [Morsel(0, "heavy")], pads_heavy_tiles=True)
     capacity = snapshot.get_tile_set(0, run.partition.layout).get_heavy_capacity()
-    assert times[-1] - times[1] == pytest.approx(capacity * statistic.heavy_step_seconds, abs=2e-6)
+    seconds = capacity * statistic.heavy_step_seconds + executor.HEAVY_OVERHEAD_SECONDS
+    assert times[-1] - times[1] == pytest.approx(seconds, abs=2e-6)
     assert len(times) > 10
 
 

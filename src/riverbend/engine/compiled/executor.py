@@ -49,6 +49,8 @@ from riverbend.storage.tiles.tile_set import (
 SHARED_BLOCK_STEP_COUNT = 512
 # Native code returns to Python after this many steps of one run, so that signal handlers run.
 _CALL_STEP_COUNT = 1 << 16
+# The most time that Python takes for a heavy morsel.
+HEAVY_OVERHEAD_SECONDS = 1e-4
 _DriverType = ctypes.CFUNCTYPE(None, *[ctypes.c_int64] * 4)
 _resolvers = weakref.WeakKeyDictionary[Snapshot, Resolver]()
 _thread_state = threading.local()
@@ -104,9 +106,11 @@ class CompiledStatistic:
         self.columns = _list_read_columns(self.kernels)
         self.partition, self.layouts = derive_partition(plan, snapshot.schema)
         self.scratch_bytes = max(mmap.PAGESIZE, *(kernel.scratch_bytes for kernel in self.kernels))
-        # The most time of a heavy tile, for each step that its highest table has.
-        last = self.kernels[-1]
-        self.heavy_step_seconds = last.count_tile_seconds() / last.max_step_count
+        # The most time of a heavy tile, for each step that its highest table has. Sorts cost most in
+        # the highest tiles, and the work for each patient in the lowest, which are like light ones.
+        self.heavy_step_seconds = max(
+            x.count_tile_seconds() / x.max_step_count for x in self.kernels
+        )
 
     def count_scan_seconds(self, splits_segments: bool = True) -> float:
         """Return the most time that one patient adds to one run's scan of any light morsels."""
@@ -236,6 +240,7 @@ def scan_morsels(
         if pads_heavy_tiles and morsel.region == "heavy":
             step_seconds = sum(run.statistic.heavy_step_seconds for run in group)
             end_time = time.thread_time() + tile_set.get_heavy_capacity() * step_seconds
+            end_time += HEAVY_OVERHEAD_SECONDS
         step_count = SHARED_BLOCK_STEP_COUNT if group[1:] else _CALL_STEP_COUNT
         blocks = np.array(list_blocks(tile_set, partition, morsel, step_count), np.int64)
         count, table = (

@@ -20,8 +20,8 @@ from riverbend.system.caches import LruCache
 _logger = logging.getLogger(__name__)
 # A node kills a worker that is silent for 10 s or more.
 COMPILER_TIMEOUT_SECONDS = 6.0
-# A plan is interpreted if a segment's heavy tiles take longer than this at their least capacity.
-_MAX_HEAVY_SECONDS = 0.025
+# In a backlog, a run's padding is about this many times what one patient adds to its scan.
+_PADDING_FACTOR = 400
 
 
 class CompiledPlan(NamedTuple):
@@ -65,14 +65,17 @@ class CompiledPlans:
             _logger.error("a plan could not be compiled", extra={"error": repr(error)[:500]})
             return None
         row_limit = max(table.get_patient_row_limit() for table in snapshot.schema.list_tables())
-        heavy_seconds = compute_heavy_capacity(0, row_limit, b"") * compiled.heavy_step_seconds
-        if heavy_seconds > _MAX_HEAVY_SECONDS or compiled.scratch_bytes > MAX_VECTOR_SCRATCH_BYTES:
+        step_count = len(snapshot.segments) * compute_heavy_capacity(0, row_limit, b"")
+        patient_seconds = compiled.count_scan_seconds() + compiled.count_binding_seconds()
+        saved_seconds = _PADDING_FACTOR * (statistic.limits.patient_seconds - patient_seconds)
+        is_slower = step_count * compiled.heavy_step_seconds > saved_seconds
+        if is_slower or compiled.scratch_bytes > MAX_VECTOR_SCRATCH_BYTES:
             return None
         groups = select_tile_groups(snapshot.schema, compiled.columns, compiled.layouts)
         min_bytes = compute_min_memory_bytes(compiled.scratch_bytes)
         limits = replace(
             statistic.limits,
-            patient_seconds=compiled.count_scan_seconds() + compiled.count_binding_seconds(),
+            patient_seconds=patient_seconds,
             min_memory_bytes=max(statistic.limits.min_memory_bytes, min_bytes),
             numbered_groups=tuple(groups.items()),
         )
