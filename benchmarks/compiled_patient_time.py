@@ -142,9 +142,7 @@ def main() -> int:
         snapshot = open_snapshot(Path(name, snapshot_id))
         columns = (snapshot.columns[item.name] for item in snapshot.schema.columns[1:])
         codes = {column.name: snapshot.segments[0].read_codes(column) for column in columns}
-        print(
-            "us: p of the scan and of binding; then counted and measured: a light tile; 1,000 heavy steps"
-        )
+        print("us: p of scan and binding; counted and measured: a light tile, 1,000 heavy steps")
         for directory in options.directories:
             for case in load_cases(directory, snapshot, options):
                 if case.compiled.kernels[-1].lane_count < tiles.LANE_COUNT:

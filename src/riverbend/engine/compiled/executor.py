@@ -106,8 +106,8 @@ class CompiledStatistic:
         self.columns = _list_read_columns(self.kernels)
         self.partition, self.layouts = derive_partition(plan, snapshot.schema)
         self.scratch_bytes = max(mmap.PAGESIZE, *(kernel.scratch_bytes for kernel in self.kernels))
-        # The most time of a heavy tile, for each step that its highest table has. Sorts cost most in
-        # the highest tiles, and the work for each patient in the lowest, which are like light ones.
+        # The most time of a heavy tile, for each step of its highest table. Sorts cost most in the
+        # highest tiles, and the work for each patient in the lowest, which are like light ones.
         self.heavy_step_seconds = max(
             x.count_tile_seconds() / x.max_step_count for x in self.kernels
         )
