@@ -1,8 +1,17 @@
 """A running hospital with compiled_scans, whose compiler works, crashes, hangs or is missing."""
 
+import subprocess
+from types import SimpleNamespace
+from unittest import mock
+
 import pytest
 
+from riverbend.owner.compute.compiled_plans import CompiledPlans
+from riverbend.owner.compute.tasks import PlanLimits
+from riverbend.query.compiler import compile_statistic
 from tests.owner.test_data_beyond_memory import Hospital
+from tests.query.generator import generate_rows, write_rows
+from tests.query.harness import make_statistic
 
 PATCH = """
 import sys
@@ -69,3 +78,19 @@ def test_compiled_code_answers_all_runs(scan_rounds, create_cluster, tmp_path, m
 def test_the_interpreter_answers_without_the_compiler(fault, create_cluster, tmp_path, monkeypatch):
     calls = answer_runs(create_cluster, tmp_path, monkeypatch, FAULTS[fault])
     assert set(calls) == {"compilation", "interpreted"}
+
+
+def test_a_hanging_compiler_blocks_a_worker_once_and_stored_code_still_loads(tmp_path):
+    def find_plan(plans, age):
+        statistic = make_statistic(f"SELECT count(*) FROM visits WHERE age > {age}")
+        plan = compile_statistic(statistic, snapshot.schema)
+        code, limits = SimpleNamespace(statistic=statistic), PlanLimits(plan.patient_seconds, 1)
+        return plans.find_plan(bytes([age]), SimpleNamespace(code=code, plan=plan, limits=limits))
+
+    snapshot = write_rows(generate_rows(0), tmp_path)
+    with mock.patch("riverbend.owner.compute.compiled_plans.COMPILER_TIMEOUT_SECONDS", 60):
+        assert find_plan(CompiledPlans(snapshot, tmp_path / "objects"), 10)
+    plans = CompiledPlans(snapshot, tmp_path / "objects")
+    with mock.patch("subprocess.run", side_effect=subprocess.TimeoutExpired("llvm", 6)) as run:
+        assert [bool(find_plan(plans, age)) for age in (20, 30, 10, 40)] == [0, 0, 1, 0]
+    assert run.call_count == 1

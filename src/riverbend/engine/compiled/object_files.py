@@ -27,11 +27,17 @@ _TOOLCHAIN_DIGEST = hashlib.sha256(Path(toolchain.__file__).read_bytes()).hexdig
 
 
 class CompilerError(Exception):
-    """The child process could not start, crashed, or reached its timeout."""
+    """The child process could not start, or gave no object code."""
+
+
+class CompilerTimeoutError(CompilerError):
+    """The child process, or that of another caller with the same IR, has used up the timeout."""
 
 
 def compile_in_child(source: str, instruction_set: str, timeout_seconds: float) -> bytes:
     """Return the object code of source, or raise CompilerError."""
+    if timeout_seconds <= 0:
+        raise CompilerTimeoutError("no time is left to start the compiler")
     # The limit on CPU time also ends a child whose parent has been killed.
     limits = str(int(timeout_seconds) + 1), str(_MAX_COMPILER_BYTES)
     command = [*COMPILER_COMMAND, instruction_set, *limits]
@@ -44,7 +50,7 @@ def compile_in_child(source: str, instruction_set: str, timeout_seconds: float) 
             check=False,
         )
     except subprocess.TimeoutExpired:
-        raise CompilerError(f"the compiler took over {timeout_seconds:.3g} s") from None
+        raise CompilerTimeoutError(f"the compiler took over {timeout_seconds:.3g} s") from None
     except OSError as error:
         raise CompilerError(f"the compiler did not start: {error}") from None
     if result.returncode or not result.stdout:
@@ -81,7 +87,7 @@ def load_object_code(
         digest, stored_code = file.read(_DIGEST_BYTES), file.read(_MAX_OBJECT_BYTES)
         if digest == hmac.digest(key, stored_code, "sha256"):
             return stored_code
-        object_code = compile_in_child(source, instruction_set, max(deadline - time.monotonic(), 0))
+        object_code = compile_in_child(source, instruction_set, deadline - time.monotonic())
         if len(object_code) <= _MAX_OBJECT_BYTES:
             file.truncate(0)
             file.write(hmac.digest(key, object_code, "sha256") + object_code)

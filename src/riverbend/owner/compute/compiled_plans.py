@@ -1,6 +1,8 @@
 """The statistics that a worker has compiled, by code and snapshot. See docs/engine.md."""
 
 import logging
+import math
+import time
 from pathlib import Path
 from typing import NamedTuple
 
@@ -8,6 +10,7 @@ from msgspec.structs import replace
 
 from riverbend.engine.compiled.executor import CompiledStatistic, compile_plan
 from riverbend.engine.compiled.ir.function import UnsupportedPlanError
+from riverbend.engine.compiled.object_files import CompilerTimeoutError
 from riverbend.engine.compiled.program import MAX_VECTOR_SCRATCH_BYTES
 from riverbend.engine.memory import compute_min_memory_bytes
 from riverbend.owner.compute import tasks
@@ -20,8 +23,13 @@ from riverbend.system.caches import LruCache
 _logger = logging.getLogger(__name__)
 # A node kills a worker that is silent for 10 s or more.
 COMPILER_TIMEOUT_SECONDS = 6.0
+# After a timeout, a worker only loads stored object code for this long. Otherwise a compiler that
+# always hangs would block it once for each statistic.
+_PAUSE_SECONDS = 600.0
 # In a backlog, a run's padding is about this many times what one patient adds to its scan.
 _PADDING_FACTOR = 400
+# A lone run saves far less, so a segment's heavy tiles also have this limit.
+_MAX_HEAVY_SECONDS = 0.05
 
 
 class CompiledPlan(NamedTuple):
@@ -46,6 +54,7 @@ class CompiledPlans:
     def __init__(self, snapshot: Snapshot, directory: Path) -> None:
         self._snapshot, self._directory = snapshot, directory
         self._plans = LruCache[bytes, tuple[CompiledPlan | None]](MAX_PLAN_COUNT)
+        self._pause_end_time = -math.inf
 
     def find_plan(self, encoded_code: bytes, statistic: PlannedStatistic) -> CompiledPlan | None:
         """Return the compiled form of a statistic, or None if the interpreter has to execute it."""
@@ -54,21 +63,27 @@ class CompiledPlans:
 
     def _compile(self, statistic: PlannedStatistic) -> CompiledPlan | None:
         snapshot, domains = self._snapshot, statistic.code.statistic.parameters
+        is_paused = time.monotonic() < self._pause_end_time
+        timeout_seconds = 0 if is_paused else COMPILER_TIMEOUT_SECONDS
         try:
             compiled = compile_plan(
-                statistic.plan, domains, snapshot, self._directory, None, COMPILER_TIMEOUT_SECONDS
+                statistic.plan, domains, snapshot, self._directory, None, timeout_seconds
             )
         except UnsupportedPlanError:
             return None
         except Exception as error:
+            if isinstance(error, CompilerTimeoutError) and not is_paused:
+                self._pause_end_time = time.monotonic() + _PAUSE_SECONDS
             # The compiler reads no row and no text, so its messages depend on no patient.
             _logger.error("a plan could not be compiled", extra={"error": repr(error)[:500]})
             return None
         row_limit = max(table.get_patient_row_limit() for table in snapshot.schema.list_tables())
-        step_count = len(snapshot.segments) * compute_heavy_capacity(0, row_limit, b"")
+        heavy_seconds = compute_heavy_capacity(0, row_limit, b"") * compiled.heavy_step_seconds
         patient_seconds = compiled.count_scan_seconds() + compiled.count_binding_seconds()
         saved_seconds = _PADDING_FACTOR * (statistic.limits.patient_seconds - patient_seconds)
-        is_slower = step_count * compiled.heavy_step_seconds > saved_seconds
+        is_slower = heavy_seconds > min(
+            saved_seconds / max(len(snapshot.segments), 1), _MAX_HEAVY_SECONDS
+        )
         if is_slower or compiled.scratch_bytes > MAX_VECTOR_SCRATCH_BYTES:
             return None
         groups = select_tile_groups(snapshot.schema, compiled.columns, compiled.layouts)

@@ -16,7 +16,7 @@ from riverbend.system.caches import LruCache
 _Result = TypeVar("_Result", covariant=True)
 _Item = TypeVar("_Item")
 # The most entries of all lists and tables that a process keeps, in each of two caches.
-_MAX_CACHED_ENTRY_COUNT = 1 << 21
+_MAX_CACHED_ENTRY_COUNT = 1 << 20
 # What a cached result costs beside its entries.
 _RESULT_ENTRY_COUNT = 32
 # The time of one pass over a list in Python, and of a few over an array, for each entry.
