@@ -21,6 +21,8 @@ leader subtracts what its loop can explain. The work costs about 0.7% of a core 
 
 At a hospital, waits for a core and even CPU time depend on scans. Measuring only between runs would leave a busy hospital on a slow disk.
 So a replica with a job subtracts its waits, from the scheduler's counters, and reports the CPU time of its last idle measurement.
+The first version counted a job until its worker's real reply. An independent check showed that a leader which waits for its cores then hands over 2.1 to 3.6 s after the
+unpadded end of its last scan, which the hub sees. A job now counts until its timeout, which is public. So a slow core shows only after a pause in the runs.
 What remains is indirect. A hypervisor may preempt a busier guest more, and waits of the leader's event loop are subtracted in full, which can postpone a
 handover that a real fault justifies.
 

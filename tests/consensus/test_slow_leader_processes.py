@@ -1,16 +1,12 @@
 """The measurements behind a slow leader's handover, on real processes."""
 
 import asyncio
-import socket
-import time
 from unittest import mock
 
 import pytest
 
 from riverbend.consensus import speed_meter
 from riverbend.consensus.speed_meter import SpeedMeter, SyncTimer, _Timing
-from riverbend.node.children import ChildTemplate
-from riverbend.transport.sockets import attach_socket
 from tests.consensus.process_group import wait_until
 from tests.consensus.test_replica_processes import group  # noqa: F401
 
@@ -90,17 +86,3 @@ def test_a_wait_for_a_core_is_no_part_of_a_sync():
     ):
         pass
     assert (timer.timings[-1].blocked, timer.is_requested) == (1, False)
-
-
-async def test_a_child_counts_as_working_from_its_call_until_its_reply():
-    near, far = socket.socketpair()
-    template = ChildTemplate(mock.Mock(fork_child=mock.AsyncMock(return_value=(0, near))))
-    connection, child = await template.start_child(), await attach_socket(far)
-    calls, start_time = asyncio.Queue(), time.monotonic()
-    child.on_message = lambda _, call_id, __: calls.put_nowait(call_id)
-    reply = connection.call(b"")
-    assert template.has_worked_since(start_time + 3600)
-    child.reply(await calls.get(), b"")
-    await reply
-    assert template.has_worked_since(start_time)
-    assert not template.has_worked_since(time.monotonic() + 1)

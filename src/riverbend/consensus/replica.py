@@ -148,7 +148,7 @@ class Replica:
         self._log_writer = LogWriter(self._storage, on_synced, self._exit_process)
         request_sync = partial(self._handle_event, self._node.core.request_write)
         self._speed_meter = SpeedMeter(
-            self._storage.log.sync_timer, request_sync, self.has_scanned_since
+            self._storage.log.sync_timer, request_sync, lambda start: self.has_scanned_since(start)
         )
         self._node.core.speeds.is_enabled = True
         self._is_running = True

@@ -79,8 +79,6 @@ class Node(abc.ABC):
                 f"and the configuration is for {role} {config.name} of {config.group}"
             )
         self.replica = Replica(config, self.credentials, state)
-        if role == "owner":
-            self.replica.has_scanned_since = lambda start: template.has_worked_since(start)
         self.service = Service(self.credentials)
         self._state = state
         self._template = template

@@ -30,7 +30,6 @@ from riverbend.transport.rpc import Connection
 from riverbend.transport.sockets import attach_socket
 
 RESTART_DELAY_SECONDS = 0.1
-_SETTLING_SECONDS = 0.05
 _GC_THRESHOLD = 20_000
 ChildSetup = Callable[[NodeConfig, Credentials, Connection, list[socket.socket]], object]
 _logger = logging.getLogger(__name__)
@@ -81,11 +80,6 @@ class ChildTemplate:
         """Return the process ids of the template and of the connected children."""
         child_ids = [value for key, value in self._process_ids.items() if not key.is_closed]
         return [self._server.get_process_id(), *child_ids]
-
-    def has_worked_since(self, start_time: float) -> bool:
-        """Return whether a child may have worked since shortly before start_time."""
-        start_time -= _SETTLING_SECONDS
-        return not all(item.is_idle_since(start_time) for item in self._process_ids)
 
     def kill_child(self, connection: Connection) -> None:
         """End a child that no longer reads its connection."""

@@ -85,6 +85,7 @@ class OwnerNode(Node):
             # The noise of a round assumes that no two of its workers share a core.
             worker_count = min(worker_count, count_cores())
         self.workers = WorkerSupervisor(self._template, code, self._arrays, worker_count)
+        self.replica.has_scanned_since = self.workers.may_have_worked_since
         witness = Witness(Path(config.witness_directory), f"{config.group}:sent", config.name)
         self.debit_queue = DebitQueue(self.state, self.replica, Sender(witness))
         defer_command = self.debit_queue.defer_command

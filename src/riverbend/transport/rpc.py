@@ -184,10 +184,6 @@ class Connection(asyncio.Protocol):
         """Queue a ping, and return the future of its reply."""
         return self._queue_call(FrameKind.HEALTH_CHECK if checks_health else FrameKind.PING, body)
 
-    def is_idle_since(self, start_time: float) -> bool:
-        """Return whether no call is outstanding, and no byte has arrived since start_time."""
-        return not self._calls and self._last_progress_time < start_time
-
     def get_call_count(self) -> int:
         """Return the number of calls and pings that await their reply."""
         return len(self._calls)

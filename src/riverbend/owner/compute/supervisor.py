@@ -58,6 +58,7 @@ class WorkerSupervisor:
         self._memory_bytes = read_memory_bytes()
         self._memory_shares: tuple[int, ...] = ()
         self._measurement_time = -math.inf
+        self._last_timeout_time = -math.inf
         self.on_change: Callable[[], None] = lambda: None
         self._template = template
         self._code = code
@@ -88,6 +89,10 @@ class WorkerSupervisor:
     def is_ready(self) -> bool:
         """Tell whether any worker runs."""
         return bool(self._processes)
+
+    def may_have_worked_since(self, start_time: float) -> bool:
+        """Tell whether a task's timeout ends after start_time. The task's real end is private."""
+        return self._last_timeout_time >= start_time
 
     async def supervise_worker(self, worker_index: int) -> None:
         """Keep one worker running, until cancelled."""
@@ -168,6 +173,7 @@ class WorkerSupervisor:
         timeout_seconds += task.max_compilation_seconds
         loop = asyncio.get_running_loop()
         timer = loop.call_later(timeout_seconds, self._kill_worker, connection, timeout_seconds)
+        self._last_timeout_time = max(self._last_timeout_time, time.monotonic() + timeout_seconds)
         reply = process.last_reply = connection.call(encode(assignment))
         if isinstance(task, tasks.ComputePartials):
             process.scan_end_time = loop.time() + timeout_seconds
