@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.memory import compute_min_memory_bytes
 from riverbend.owner.compute import supervisor, tasks
+from riverbend.owner.compute.deadlines import DeadlineError
 from riverbend.owner.compute.memory_shares import (
     MAX_WORKER_BYTES,
     choose_worker_count,
@@ -176,6 +177,15 @@ def test_leader_refuses_a_plan_for_which_no_worker_has_the_memory():
         await start_run("new", {"new"}, [tasks.PlanLimits(0.0001, 1, 2 * GIB)], slots)[1]
 
     with pytest.raises(tasks.ExecutionError, match="2,048 MiB, and a worker has at most 1,024"):
+        asyncio.run(compute_partial())
+
+
+def test_large_plan_that_cannot_be_in_time_is_refused_for_its_deadline():
+    async def compute_partial():
+        slots = Mock(get_slot=lambda *_: (0, 0))
+        await start_run("new", {"new"}, [tasks.PlanLimits(10, 1, 2 * GIB)], slots)[1]
+
+    with pytest.raises(DeadlineError):
         asyncio.run(compute_partial())
 
 

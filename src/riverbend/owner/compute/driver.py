@@ -249,12 +249,12 @@ class ComputeDriver:
         task = replace(task, array_groups=array_groups, publication_id=key.publication_id)
         fields = run.researcher, arrival_time, deadline, key.snapshot_id
         work = Work(task, *fields, parameters=encode(run.parameters), run_id=run.compute_id())
-        # A measurement or a reduced margin can make a run shorter than its estimate.
-        spare_seconds = (
-            deadline - arrival_time - self._dispatcher.estimate_run_seconds(statistic) / 2
-        )
-        async with self._preloader.provide_memory(limits.min_memory_bytes, spare_seconds):
-            self._check_memory(limits.min_memory_bytes)
+        min_bytes = limits.min_memory_bytes
+        spare_seconds = deadline - arrival_time - self._dispatcher.estimate_run_seconds(statistic)
+        async with self._preloader.provide_memory(min_bytes, spare_seconds) as is_late:
+            # The scheduler names the deadline that a late run needs.
+            if not is_late:
+                self._check_memory(min_bytes)
             candidate: Candidate = await self._run_dataset_work(
                 work, run.request_id, task.dataset, statistic
             )

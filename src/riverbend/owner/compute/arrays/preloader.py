@@ -43,15 +43,18 @@ class Preloader:
     _demands: dict[int, _PlanDemand] = field(default_factory=dict)
 
     @contextlib.asynccontextmanager
-    async def provide_memory(self, plan_bytes: int, spare_seconds: float) -> AsyncIterator[None]:
+    async def provide_memory(self, plan_bytes: int, spare_seconds: float) -> AsyncIterator[bool]:
         """Keep the arrays small enough for a run that needs plan_bytes, if that is possible.
 
         spare_seconds is what its deadline leaves beside its scan. A run that cannot be in time
-        evicts nothing, and one that fails retains nothing, since neither is charged.
+        evicts nothing, and one that fails retains nothing, since neither is charged. The result
+        tells whether the run was too late for an eviction.
         """
-        is_late = spare_seconds < _MIN_EVICTION_SECONDS and plan_bytes not in self._demands
-        if plan_bytes <= ORDINARY_PLAN_BYTES or is_late:
-            yield
+        is_large = plan_bytes > ORDINARY_PLAN_BYTES
+        if not is_large or (
+            spare_seconds < _MIN_EVICTION_SECONDS and plan_bytes not in self._demands
+        ):
+            yield is_large
             return
         if not (demand := self._demands.get(plan_bytes)):
             eviction = asyncio.create_task(self._evict_arrays(plan_bytes))
@@ -59,7 +62,7 @@ class Preloader:
         demand.run_count += 1
         try:
             await asyncio.shield(demand.eviction)
-            yield
+            yield False
         except BaseException:
             self._end_run(plan_bytes)
             raise
