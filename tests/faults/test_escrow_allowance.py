@@ -35,6 +35,8 @@ async def test_a_fault_during_the_commit_of_holds_costs_no_allowance(tmp_path, f
         async def void_holds():
             """Return the voided debits, of which there are none if the fault missed the commit."""
             await scenario.complete_runs(request_id)
+            # The holds would otherwise wait behind the delayed commit of these settlements.
+            await read_settled_budget(scenario)
             for name in names:
                 faults.set_disk_faults(name, sync_delay_seconds=1.0)
             runs = [workload.plan_run(request_id, deadline_seconds=4) for _ in range(10)]
