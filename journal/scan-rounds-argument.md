@@ -66,7 +66,7 @@ If her shift of one part is at most s, no draw of the round moves by more than 2
 | A round without a reply | It is charged as an overrun at the lowest level. |
 | A wait for a core | It is part of X. Its overrun is paid by the runs' deposits and by savings from earlier deposits, which are spent at the rate of the accrual at most. |
 | A wide plan beside an ordinary one | They are never in one round, and so never on one node at the same time. |
-| A failover | The log holds the spent evidence, the running stakes and a lease, and the new leader counts all that as spent. For plans with p over 12 ms, a round that ends takes its stake off the log again. An entry precedes every later hold and decline, as in 0.5. |
+| A failover | The log holds the spent evidence, the running stakes and a lease, and the new leader counts all that as spent. For plans with p over 12 ms, a round starts only once its stake is committed, and takes it off the log again when it ends. An entry precedes every later hold and decline, as in 0.5. |
 | A wrong clock | It changes only how much has accrued, never the yearly limit. |
 | The year in which a hospital turns rounds on | Each limit shrinks by the share of 0.97 that the other scheduler has spent. |
 
@@ -75,7 +75,7 @@ If her shift of one part is at most s, no draw of the round moves by more than 2
 - **A core that is s times slower,** or that other programs share, multiplies her shift by s, as in 0.5.
 - **Other processes on the machine** can time a scan through its caches: the replica itself, a worker that plans or seals, and other nodes. Only scans of one node are covered. The replica also handles each worker's reply at its real time.
 - **A worker that is stopped** during a round is killed within 0.1 s, unless it has replied. So whoever can stop it at a chosen microsecond learns whether it had finished, as in 0.5. The same holds for one that is silent for over 10 s.
-- **A leader that fails within 0.3 s and one commit of a round's start** may not have stored that round's stake, while the round still delays the next leader's.
+- **A leader that loses its role within 0.3 s and one commit of a round's start** may not have stored that round's stake, if p is at most 12 ms and the round has raised the log's total, while the round still delays the next leader's.
 - **A hospital that turns rounds off** within a year, since the other scheduler does not count their evidence.
 - **An interrupt's own latency,** and the smaller reply of an interrupted worker.
 - **One researcher** can use up the savings, which widens the others' noise until those recover. Deposits, and so the widest noise, stay as they are.
@@ -83,9 +83,10 @@ If her shift of one part is at most s, no draw of the round moves by more than 2
 
 ## Errors in the first version
 
-An independent review of the argument, with probes on real processes, found four.
+An independent review of the argument, with probes on real processes, found five.
 
 - After a change of leader, a planning task queued behind the old leader's scan, and was answered at its real end: after 9.0 s, where the padded end was 25.9 s. The scheduler of 0.5 has the same leak.
 - The log omitted the running stakes of two kinds of account, as if only a crash could lose them. But the hub can cause a change of leader at will.
+- The first repair let a deposed leader return a stake that the log had merged with its successor's. That erased the successor's charge.
 - A scan's CPU time had the sensitivity of one part.
 - Only a lost scan made workers rebuild their plans, although any error hides whether another part was interrupted.

@@ -44,14 +44,14 @@ class Worker:
 
     is_closed = False
 
-    def __init__(self, scan_seconds):
-        self._scan_seconds, self._end_time = scan_seconds, 0.0
+    def __init__(self, durations):
+        self._durations, self._end_time = iter(durations), 0.0
 
     def call(self, body):
         loop, task, seconds = asyncio.get_running_loop(), decode(body, tasks.Assignment).task, 0.0
         reply = tasks.PlanLimits(0.2, 1)
         if isinstance(task, tasks.ComputePartials):
-            seconds = self._scan_seconds * (not task.exact_parts)
+            seconds = 0.0 if task.exact_parts else next(self._durations)
             reply = tasks.Computed([Candidate("", b"", b"", b"")], b"values", seconds, seconds)
         self._end_time = max(self._end_time, get_time()) + seconds
         loop.call_at(self._end_time, (future := loop.create_future()).set_result, encode(reply))
@@ -61,24 +61,25 @@ class Worker:
 class Node:
     """One node with one worker, on which successive leaders share a log."""
 
-    def __init__(self, design, scan_seconds):
+    def __init__(self, design, *scan_durations):
         code = SimpleNamespace(authorize_task=lambda task: tasks.Assignment(task, b""))
         template = mock.Mock(get_process_id=lambda _: 0)
         workers = supervisor.WorkerSupervisor(
             template, code, mock.Mock(request_chunks=lambda _: {}), 1
         )
-        workers._processes[0] = supervisor._WorkerProcess(Worker(scan_seconds))
+        workers._processes[0] = supervisor._WorkerProcess(Worker(scan_durations))
         self._design, self._workers, self._gate = design, workers, gate.RoundGate(workers)
         self._state = mock.Mock(slots=OwnerHarness.create_empty().state.slots)
         self._state.budgets.year = YEAR
-        self.release_times = {}
+        self.release_times, self.open_year = {}, YEAR
 
-    def create_leader(self):
+    def create_leader(self, commit_seconds=0.0):
         def record_release(work, _):
             self.release_times[work] = round(get_time(), 3)
 
         def commit_command(command):
-            self._state.slots.raise_slot(YEAR, command)
+            loop, slots = asyncio.get_running_loop(), self._state.slots
+            loop.call_later(commit_seconds, lambda: slots.raise_slot(self.open_year, command))
 
         fields = self._state, commit_command, self._workers, None, record_release, None
         if self._design == "rounds":
@@ -88,12 +89,17 @@ class Node:
         leader.set_workers({WorkerId("", 0): frozenset([SNAPSHOT_ID])}, {})
         return leader
 
-    def start_run(self):
+    def start_run(self, commit_seconds=0.0):
         """Have a new leader start a scan that one patient may prolong by 0.2 s."""
-        leader = self.create_leader()
+        leader = self.create_leader(commit_seconds)
         task = tasks.ComputePartials(KEY.dataset, SNAPSHOT_ID, [Signed(b"", b"", b"")], bytes(32))
         work = Work(task, "rika", get_time(), get_time() + 60, SNAPSHOT_ID)
         leader.add_work(work, leader.create_statistic(KEY, tasks.PlanLimits(0.2, 1)))
+        return leader, work
+
+    def read_spent_evidence(self, key=KEY):
+        statistic = self.create_leader().create_statistic(key, tasks.PlanLimits(0.2, 1))
+        return statistic.account.spent_evidence, statistic.own_account.spent_evidence
 
 
 @pytest.mark.parametrize(
@@ -119,9 +125,35 @@ def test_new_leader_counts_the_stake_of_a_round_until_it_ends():
         node.start_run()
         for seconds in (0.5, 50):
             await asyncio.sleep(seconds)
-            statistic = node.create_leader().create_statistic(KEY, tasks.PlanLimits(0.2, 1))
-            totals.append((statistic.account.spent_evidence, statistic.own_account.spent_evidence))
+            totals.append(node.read_spent_evidence())
         return totals
 
     running, ended = run_in_simulated_time(list_spent_evidence())
     assert min(running) > 0.015 and ended == pytest.approx((0, 0), abs=1e-11)
+
+
+def test_previous_leader_cannot_return_the_stake_of_the_next():
+    async def read_spent_evidence():
+        node = Node("rounds", 1.0, 1.0)
+        previous, work = node.start_run(commit_seconds=0.3)
+        await asyncio.sleep(0.1)
+        previous.cancel_work(work)
+        # This leader reads the log before that stake is in it, and never returns its own.
+        leader, _ = node.start_run()
+        leader._finish_round = lambda *_: None
+        await asyncio.sleep(58)
+        return node.read_spent_evidence()
+
+    assert min(run_in_simulated_time(read_spent_evidence())) > 0.015
+
+
+def test_return_that_commits_in_the_next_year_adds_nothing_to_it():
+    async def read_spent_evidence():
+        node = Node("rounds", 1.0)
+        node.start_run()
+        await asyncio.sleep(2)
+        node.open_year += 1
+        await asyncio.sleep(50)
+        return node.read_spent_evidence(KEY._replace(year=YEAR + 1))
+
+    assert run_in_simulated_time(read_spent_evidence()) == (0, 0)

@@ -26,6 +26,8 @@ from riverbend.protocol.encoding import encode
 from riverbend.system.errors import RiverbendError, UnavailableError
 
 _DAY_SECONDS = 86_400
+# A round that waits for its stake's commit checks the log at this interval.
+_COMMIT_POLL_SECONDS = 0.02
 
 
 class _StoredTotal:
@@ -35,10 +37,14 @@ class _StoredTotal:
         self, name: str, read: Callable[[str], float], store: Callable[[str, float], None]
     ) -> None:
         self._name, self._returned_name, self._store = name, f"{name}/returned", store
+        self._read = read
         self._staked_evidence, self._returned_evidence = read(name), read(self._returned_name)
 
     def get_evidence(self) -> float:
         return self._staked_evidence - self._returned_evidence
+
+    def is_committed(self) -> bool:
+        return self._read(self._name) >= self._staked_evidence * (1 - 1e-12)
 
     def store_evidence(self, evidence: float) -> None:
         if (change := evidence - self.get_evidence()) > 0:
@@ -60,6 +66,7 @@ class RoundDispatcher(Dispatcher[Statistic]):
         self._scheduler = RoundScheduler()
         # By year, dataset and name. An account lasts as long as a statistic that uses it.
         self._accounts = weakref.WeakValueDictionary[tuple[int, str, str], EvidenceAccount]()
+        self._returning_totals = weakref.WeakKeyDictionary[EvidenceAccount, _StoredTotal]()
 
     def set_workers(
         self, workers: Mapping[WorkerId, frozenset[str]], memory_shares: Mapping[str, Sequence[int]]
@@ -105,13 +112,16 @@ class RoundDispatcher(Dispatcher[Statistic]):
         share = 1 - sum(map(read_evidence, padding_names)) / max_padding_evidence
         start_time = calendar.timegm((year, 1, 1, 0, 0, 0))
         store_evidence = functools.partial(self._store_evidence, year, dataset)
-        total = _StoredTotal(name, read_evidence, store_evidence)
+        # An entry that commits just after the year has ended must not count in the next.
+        total = _StoredTotal(f"{name}/{year}", read_evidence, store_evidence)
         account = self._accounts[year, dataset, name] = EvidenceAccount(
             terms._replace(yearly_evidence=terms.yearly_evidence * max(share, 1e-9)),
             lambda: (get_unix_milliseconds() / 1000 - start_time) / _DAY_SECONDS,
             total.store_evidence,
             total.get_evidence(),
         )
+        if terms.returns_stakes:
+            self._returning_totals[account] = total
         return account
 
     def clear_accounts(self) -> None:
@@ -154,13 +164,29 @@ class RoundDispatcher(Dispatcher[Statistic]):
     def _advance_scheduler(self) -> None:
         for effect in self._scheduler.advance(self._loop.time()):
             if isinstance(effect, Round):
-                self._start_round(effect)
+                self._start_when_committed(effect)
             elif isinstance(effect, SideAttempt):
                 reply = self._send_task(effect.worker, effect.task)
                 reply.add_done_callback(functools.partial(self._finish_attempt, effect))
             else:
                 self._on_release(*effect)
         self._schedule_wakeup(self._scheduler.queue.wake_time)
+
+    def _start_when_committed(self, started: Round, has_waited: bool = False) -> None:
+        """Hold back a round that will return its stakes until this leader has committed them.
+
+        The log would otherwise merge them with the next leader's, and the return would erase those.
+        """
+        totals = (self._returning_totals.get(account) for account in started.stakes)
+        # A leader that loses its role cancels all runs before it applies another leader's entries.
+        if has_waited and all(work.has_ended for work in started.list_works()):
+            error = UnavailableError("the runs ended before their stake was committed")
+            self._scheduler.finish_round(started, error, self._loop.time())
+            self._timer.schedule_soon()
+        elif all(total.is_committed() for total in totals if total):
+            self._start_round(started)
+        else:
+            self._loop.call_later(_COMMIT_POLL_SECONDS, self._start_when_committed, started, True)
 
     def _start_round(self, started: Round) -> None:
         if not (name := started.replica.name):
