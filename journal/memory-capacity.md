@@ -59,5 +59,11 @@ a job held its worker for 173 ms, of which 125 were padding and 6 its scan. So t
 Windows were kept because those reads came from the page cache, which a node beyond capacity lacks, and because tiles load 12 times slower.
 
 The first rule admitted any run that arrived within 1 s of a window's opening. In the scheduler's model, an overload then started every run and
-the oldest missed its deadline. Windows now admit runs for a fixed time, and started batches go before new ones. Of 400 runs at once, 106 complete, where
-the workers' time would allow about 160. The table predates that change, which matters only if a window stays open for over 1 s.
+the oldest missed its deadline. Windows now admit runs for a fixed time, and started batches go before new ones.
+The table above predates that change, whose time is a compromise:
+
+| Seconds for all windows | Complete of 400 runs at once in the model, of about 160 possible | p99 at a range of 2.0, s |
+|---|---|---|
+| 10 | 106 | 15.4 to 17.0 |
+| **12** | 126 | 11.3 to 13.8, on a quieter machine |
+| 15 | 80 | 12.5 to 15.0 |

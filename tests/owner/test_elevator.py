@@ -52,7 +52,7 @@ def test_an_overload_still_completes_runs(interval_seconds):
     hospital.run_for(30)
     # Three workers can complete about 160 in the 30 s of a deadline.
     assert hospital.get_wait(works[0]) < 20
-    assert sum(hospital.get_wait(work) < 30 for work in works) > 160 / 2
+    assert sum(hospital.get_wait(work) < 30 for work in works) > 120
 
 
 @pytest.mark.parametrize("fault", ["stuck", "one stuck", "crashing", "refusing", "absent"])

@@ -10,9 +10,9 @@ from typing import NamedTuple
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.jobs import Batch, Job
 
-# A replica's windows together admit new batches for this long, a third of the default deadline.
+# A replica's windows together admit new batches for this long. The default deadline is 30 s.
 # Otherwise every run of an overload would start, and none would end in time.
-_SWEEP_SECONDS = 10.0
+_SWEEP_SECONDS = 12.0
 
 
 class _Window(NamedTuple):
