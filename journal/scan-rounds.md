@@ -1,3 +1,117 @@
 # Scan rounds
 
-[scan-rounds-argument.md](scan-rounds-argument.md) has the mechanism and its proof.
+[scan-rounds-argument.md](scan-rounds-argument.md) has the mechanism and its proof. This entry has the comparison, and why `scan_rounds` is still off.
+
+## Problem
+
+At full size, workers of 0.5 spent 68 to 79% of their time in padding. Each overrun spends evidence that only the new year restores, and a wait for a core is an overrun. So margins grow all year.
+Compiled scans lower p, the time that one patient adds. The question was which design is best at a small p, if December has to be as fast as January.
+
+## Decision
+
+**Rounds are padded, and unpadded rounds are their fallback.** Two designs were built on one queue and one gate:
+
+- **Prepaid:** no estimate and no padding. Every round gets noise, paid by a fixed deposit for each run.
+- **Padded:** a round is released at its estimate plus a margin. It spends evidence only if it overruns, so the deposits pile up as savings, which buy narrower noise.
+
+Padding halves a lone run's wait at 5 µs, and is 3 and 13 times faster at 20 and 378 µs. Prepaid rounds are as good only in a backlog or on contended cores, and the scheduler falls back to them there.
+So the loser has no code of its own: `timing_year --design prepaid` forces that fallback.
+
+The switch stays off because, on a fresh dataset with free cores, the scheduler of 0.5 is faster: 1.4 times at 5 µs and about 3 times with the first compiled plans. It spends most of its year in the first weeks.
+Turn rounds on once the median p is about 20 µs or less.
+
+## A simulated year
+
+`python -m tests.simulation.timing_year` runs the production schedulers with modelled workers. This hospital has 55 million rows, three nodes of three workers, and 1,500 runs a day, with one burst of 150.
+Costs are lognormal, at half of those measured for `benchmarks/evaluation`, and 1% of parts stall for 10 ms on average. Cells give a lone run's mean wait and the burst's p99 in ms, as medians over days, from one seed.
+
+| p, µs | Design | Day 1 | First 30 days | Last 30 days |
+|--:|---|--:|--:|--:|
+| 5 | 0.5 | 11; 99 | 21; 373 | 63; 519 |
+| 5 | Prepaid | 37; 132 | 36; 172 | 36; 161 |
+| 5 | **Padded** | 21; 87 | 20; 150 | **20; 128** |
+| 20 | 0.5 | 14; 113 | 38; 110 | 97; 264 |
+| 20 | Prepaid | 117; 384 | 117; 591 | 117; 613 |
+| 20 | **Padded** | 31; 284 | 33; 275 | **35; 257** |
+| 45 | **Padded** | 46; 471 | 47; 513 | **49; 680** |
+| 378 | 0.5 | 60; 125 | 140; 515 | 1,140; 4,474 |
+| 378 | Prepaid | 2,595; late | 2,606; late | 3,141; late |
+| 378 | **Padded** | 193; 2,019 | 237; 2,652 | **202; 2,273** |
+
+The rows of 0.5 at 20 and 378 µs had other random bursts. The prepaid rows at 5 and 20 µs precede the wider noise on CPU times.
+
+A hospital with 10 million rows, three workers and bursts of 100:
+
+| Case | Design | Day 1 | First 30 days | Last 30 days |
+|---|---|--:|--:|--:|
+| 45 µs | 0.5 | 12; 18 | 32; 77 | 85; 253 |
+| 45 µs | Padded | 34; 148 | 35; 229 | 33; 232 |
+| 5 µs, 90 days, and waits for a core make a burst's scans four times longer | 0.5 | 6; 976 | 12; 888 | 21; 853 |
+| The same | Prepaid | 33; 232 | 33; 319 | 33; 331 |
+| The same | Padded | 16; 80 | 16; 357 | 16; 331 |
+
+**Two misses.** At 45 µs the larger hospital spends all that accrues, and its bursts end the year 1.33 times slower. And a leader starts with full savings, so on shared cores its very first burst is faster than later ones.
+
+## Real processes
+
+One hospital of 20 million rows had ten workers on each node, on a machine of 32 cores that other work kept at a load of 25 to 105. So these are all shared cores, and only large differences count.
+A scratch build left the workers at niceness 0. Each cell is one start: the median over its bursts of 60 runs, of the p50 and p99 from a run's arrival at the hospital to its candidate, in ms. The designs alternated.
+
+| Plans | 0.5 | Prepaid | Padded |
+|---|--:|--:|--:|
+| Interpreted, with each plan's p divided by 76 for a median of 5 µs; 16 bursts | 28; 65 | 67; 146 | 39; 87 |
+| | 34; 77 | 91; 189 | 80; 158 |
+| | 361; 729 | 97; 216 | 67; 162 |
+| The first compiled plans, with a median p of about 45 µs; 12 bursts | 539; 1,014 | | 174; 330 |
+| | 45; 120 | | 101; 338 |
+
+Dividing p makes the noise too narrow for these plans, so it measures only the waits. The scheduler of 0.5 is the fastest while cores are free, and takes 0.5 s or more once it detects contention, which it did in four of five starts. Rounds have no such step.
+These starts also precede the wider noise on CPU times.
+
+## Attacks
+
+`timing_campaign --design rounds` runs the same nine strategies as against 0.5, in a year that is compressed to a few hundred runs. At 5 µs, the worst strategy was right 57%, 58% and 63% of the time with 1, 10 and 40 statistics (20 trials).
+That account's bound is 64%. A tuned attack on sorted pairs gained a Fisher information of 0.156 for a charge of 0.155, so the accounting has no slack.
+
+`benchmarks.answer_time --linear --rows 2e5 --patient-rows 16000 --trials 10` gave these AUCs for the wait. Ten trials under that load stray far from 0.5, here toward a faster answer with her.
+
+| Added | 0.5 | Rounds |
+|---|--:|--:|
+| One patient | 0.28 | 0.27 |
+| 300 such patients, as a control | 1.00 | 0.99 |
+
+## What was tried
+
+Unless stated, the figures are for 5 µs and a few simulated days: a lone run's mean wait, or a burst's p99, at the hospital with three workers.
+
+| Step | Result |
+|---|---|
+| Prepaid rounds alone | 41 ms and 164 ms, against 7 and 32 for a fresh 0.5. The wrong guess was that the wait for a round's last worker costs that. With p near 0, rounds took 6 and 22 ms, so it is all noise. |
+| Padding with savings, at one scale | 31 and 143 ms. Stalls and first estimates used up the savings. |
+| Levels, so that a long overrun is cheap, with measurements at a small stake | 17 and 57 ms. This is the widening noise of 0.5, in a form that has a proof. |
+| Wider noise on a replica whose scans wait for cores | On shared cores, bursts had grown from 228 to 466 ms as the savings drained. They now stay near 320. |
+| Wider noise for an uncertain estimate | Worse: 115 ms against 45. The wide noise then kept the estimate uncertain. |
+| Larger stakes, or twice the savings, at 20 and 45 µs | No gain after 12 days. The rate of overruns sets the margin, and the constants only decide how fast it gets there. |
+| Rounds of one worker each, so that none waits for another | With 24 workers, equal bursts, and lone runs at 53 ms against 25. It also leaves shared caches uncovered. |
+| Noise on CPU times for every part, which the argument needs | With 24 workers and light statistics, bursts went from 65 to 105 ms, since estimates are rougher. |
+
+Not built:
+
+- **Workers that take morsels from a shared counter.** They balance better, and divide a lone run's sensitivity by their number. But the step for stalled workers has only a first-order argument, and a morsel costs the interpreter a binding.
+- **Padding in CPU time, by spinning.** Waits for a core would then reveal nothing, and neither would a slow core's share. But it burns the margin on every job, about 10 ms for a scan of 3.
+- **Fully oblivious scans.** They need no padding, and give (1, 1e-6). But a prototype took twice the CPU time, 4 to 28% of runs would still be padded, and a defect of 1 µs would be exposed.
+
+## What stands in the way
+
+- **p.** A backlog pays about 500 p for each run on a worker. A burst within 0.15 s needs a p of about 10 µs.
+- **Backlogs.** With 1,000 runs at once, scans take 28%, 54% and 59% of the time for which rounds hold nodes of 1, 3 and 8 workers. The rest is noise, imbalance and messages.
+- **Mixed plans.** A node executes one round at a time, so plans with a very different p take turns. A hospital with one replica waits for every wide round.
+- **Pairs** are padded to 9 and 26 s, against 2.5 and 12 s. One overrun takes sorted pairs to the default deadline. They need a lower row limit.
+- **Size.** `rounds/` has 2,200 lines, and would replace 2,500.
+
+The log gets about 85 entries a day, nearly all for a statistic's first round.
+
+## First runs
+
+A leader placed the segments of all known plans again for each new one. It now does so only for a plan that reads a new array, and keeps 4,096 plans.
+After 500 statistics, a first run made 10,038 calls where the sixth made 1,110; it now makes no more. On real processes, after 1,500 statistics, it cost the leader 17.7 ms, against 17.4 ms after a change of leader. In 0.5 it cost 39 ms after 2,500, against 13.
