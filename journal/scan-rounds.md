@@ -17,7 +17,7 @@ Compiled scans lower p, the time that one patient adds. The question was which d
 Padding halves a lone run's wait at 5 µs, and is 3 and 13 times faster at 20 and 378 µs. Prepaid rounds are as good only in a backlog or on contended cores, and the scheduler falls back to them there.
 So the loser has no code of its own: `timing_year --design prepaid` forces that fallback.
 
-The switch stays off because, on a fresh dataset with free cores, the scheduler of 0.5 is faster: 1.4 times at 5 µs and about 3 times with the first compiled plans. It spends most of its year in the first weeks.
+The switch stays off because, on a fresh dataset with free cores, the scheduler of 0.5 is faster: 1.4 to 2 times at 5 µs, and 2 to 3 times with the first compiled plans. It spends most of its year in the first weeks.
 Turn rounds on once the median p is about 20 µs or less.
 
 ## A simulated year
@@ -65,13 +65,13 @@ A scratch build left the workers at niceness 0. Each cell is one start: the medi
 | The first compiled plans, with a median p of about 45 µs; 12 bursts | 539; 1,014 | | 174; 330 |
 | | 45; 120 | | 101; 338 |
 
-Dividing p makes the noise too narrow for these plans, so it measures only the waits. The scheduler of 0.5 is the fastest while cores are free, and takes 0.5 s or more once it detects contention, which it did in four of five starts. Rounds have no such step.
+Dividing p makes the noise too narrow for these plans, so it measures only the waits. The scheduler of 0.5 is the fastest while cores are free, but in four of five starts it stepped to 0.5 s or more, probably in its mode for contended cores. Rounds have no such step.
 These starts also precede the wider noise on CPU times.
 
 ## Attacks
 
 `timing_campaign --design rounds` runs the same nine strategies as against 0.5, in a year that is compressed to a few hundred runs. At 5 µs, the worst strategy was right 57%, 58% and 63% of the time with 1, 10 and 40 statistics (20 trials).
-That account's bound is 64%. A tuned attack on sorted pairs gained a Fisher information of 0.156 for a charge of 0.155, so the accounting has no slack.
+That account's bound is 64%. A tuned attack on sorted pairs gained a Fisher information of 0.156 for a charge of 0.155 (8 trials), so the accounting has little slack.
 
 `benchmarks.answer_time --linear --rows 2e5 --patient-rows 16000 --trials 10` gave these AUCs for the wait. Ten trials under that load stray far from 0.5, here toward a faster answer with her.
 
@@ -104,9 +104,9 @@ Not built:
 ## What stands in the way
 
 - **p.** A backlog pays about 500 p for each run on a worker. A burst within 0.15 s needs a p of about 10 µs.
-- **Backlogs.** With 1,000 runs at once, scans take 28%, 54% and 59% of the time for which rounds hold nodes of 1, 3 and 8 workers. The rest is noise, imbalance and messages.
+- **Backlogs.** With 1,000 runs at once, scans take 33%, 57% and 59% of the time for which rounds hold nodes of 1, 3 and 8 workers. The rest is noise, imbalance and messages.
 - **Mixed plans.** A node executes one round at a time, so plans with a very different p take turns. A hospital with one replica waits for every wide round.
-- **Pairs** are padded to 9 and 26 s, against 2.5 and 12 s. One overrun takes sorted pairs to the default deadline. They need a lower row limit.
+- **Pairs** are padded to about 8 and 26 s, against 2.5 and 12 s. One overrun takes sorted pairs to the default deadline. They need a lower row limit.
 - **Size.** `rounds/` has 2,200 lines, and would replace 2,500.
 
 The log gets about 85 entries a day, nearly all for a statistic's first round.
