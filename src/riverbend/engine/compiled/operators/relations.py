@@ -115,9 +115,12 @@ class RelationCompiler:
             )
         rows = self._lower_input(node.input, node.condition, *needed)
         # A test for some codes of a large vocabulary runs first, and later code skips empty steps.
-        if selective := [item for item in conditions if _is_selective(item, rows)]:
-            rows = compact_rows(rows.filter_rows(selective))
-        return rows.filter_rows([item for item in conditions if item not in selective])
+        selective = [item for item in conditions if _is_selective(item, rows)]
+        others = [item for item in conditions if item not in selective]
+        rows = rows.filter_rows(selective)
+        return (compact_rows(rows) if selective and (others or needed) else rows).filter_rows(
+            others
+        )
 
     def _select_first_row(self, node: Window, needed: Needed) -> Rows:
         """Return the row that node numbers 1, without a sort."""
