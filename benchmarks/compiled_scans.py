@@ -97,11 +97,16 @@ def _interpret_runs(runs: Sequence[tuple[Case, Parameters]]) -> None:
 
 
 def _scan_runs(runs: Sequence[tuple[Case, Parameters]], pass_size: int) -> list[Any]:
-    bound_runs = [BoundRun(case.compiled, parameters) for case, parameters in runs]
+    """Like the interpreter's batches, a pass has runs of few statistics, and equal runs once."""
+    keys = [(case.name, *sorted(parameters.items())) for case, parameters in runs]
+    order, values = sorted(range(len(runs)), key=lambda index: keys[index][0]), {}
     morsels = list_morsels(len(runs[0][0].compiled.snapshot.segments))
     for first in range(0, len(runs), pass_size):
-        scan_morsels(bound_runs[first:][:pass_size], morsels)
-    return [run.read_values() for run in bound_runs]
+        distinct = {keys[index]: runs[index] for index in order[first:][:pass_size]}
+        bound_runs = {key: BoundRun(case.compiled, run) for key, (case, run) in distinct.items()}
+        scan_morsels(list(bound_runs.values()), morsels)
+        values |= {key: run.read_values() for key, run in bound_runs.items()}
+    return [values[key] for key in keys]
 
 
 def measure_burst(cases: Sequence[Case], timer: Timer, options: argparse.Namespace) -> None:
@@ -113,12 +118,13 @@ def measure_burst(cases: Sequence[Case], timer: Timer, options: argparse.Namespa
         expected = [case.interpreted.execute(parameters) for case, parameters in runs]
         if not all(map(np.array_equal, _scan_runs(runs, options.pass_size), expected)):
             raise SystemExit("a shared pass has different values")
-        scans = (functools.partial(_scan_runs, runs, size) for size in (1, options.pass_size))
+        sizes = _INTERPRETED_BATCH_SIZE, options.pass_size
+        scans = (functools.partial(_scan_runs, runs, size) for size in sizes)
         functions = functools.partial(_interpret_runs, runs), *scans
         old, lone, shared = (timer.measure_seconds(x) * 1000 / len(runs) for x in functions)
         print(
-            f"burst {seed}, ms per run: interpreter {old:.2f}, compiled {lone:.2f}, "
-            f"shared passes {shared:.2f} ({old / shared:.2f} times faster)"
+            f"burst {seed}, ms per run: interpreter {old:.2f}, passes of 4 {lone:.2f}, "
+            f"of {options.pass_size} {shared:.2f} ({old / shared:.2f} times faster)"
         )
 
 
