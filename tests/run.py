@@ -38,7 +38,7 @@ def run_passes():
     else:
         core_count = min(CORE_COUNT, 32)
         passes = [
-            ("computing", core_count * 3 // 4, True),
+            ("computing", core_count * 3 // 8, True),
             ("processes", core_count // 2),
             ("timed", core_count // 10),
         ]

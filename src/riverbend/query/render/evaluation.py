@@ -134,8 +134,10 @@ def execute_query(sql: str) -> Rows:
     with get_memory_database(os.getpid()).cursor() as cursor:
         try:
             return cursor.execute(sql).fetchall()
-        except duckdb.Error as error:
-            raise InvalidRequestError(str(error).splitlines()[0][:300]) from None
-        except UnicodeDecodeError:
-            # DuckDB's error message quoted one byte of a multi-byte character.
-            raise InvalidRequestError("an argument has an unexpected character") from None
+        except (duckdb.Error, UnicodeDecodeError) as error:
+            # A message that quotes one byte of a multi-byte character cannot be decoded. Python
+            # 3.11.2 then leaves it empty.
+            message = str(error).partition("\n")[0][:300] if isinstance(error, duckdb.Error) else ""
+            raise InvalidRequestError(
+                message or "an argument has an unexpected character"
+            ) from None
