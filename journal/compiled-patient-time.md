@@ -29,3 +29,26 @@ These are the 130 statistics of `evaluation`, `validation`, `unseen` and `holdou
 | 32 | 2.7 | 8.2 | 25 | 92% | 36.1% |
 
 Heavy rows are scanned at their counted worst case, so 128 is the compromise. No limit reaches 10 µs for 99%.
+A later change to the emitter lowered the row of 128 to 9.8, 22 and 119 µs. **The aim is missed.**
+
+Binding adds 130 to 650 µs to 11 of the statistics, whose tables have an entry for each text of a private dictionary. With it, the three figures are 10.8, 99 and 671 µs. The median on `omop` is 28 µs.
+
+## Heavy tiles
+
+A segment's smallest capacity is 57,344 steps. Their counted time has a median of 2.8 ms for each run and segment, 7 ms at the 90th percentile, and 40 to 170 ms for searched joins.
+The worker spins for all of it, so the median exceeds the scan of the segment's light tiles. This is the largest known cost of compiled scans.
+
+## Counts against measurements
+
+`benchmarks.compiled_patient_time` fills every lane with rows that pass the filters, on their own dates or on one date, or with random codes. It reads the tiles from main memory.
+These are the 60 statistics of `evaluation` and `validation`, on AVX-512, on a saturated machine.
+
+| Measured time over counted time | Median | 90% | Maximum |
+|---|--:|--:|--:|
+| A light tile of 128 steps | 0.38 | 0.61 | 1.33 |
+| Heavy tiles | 0.47 | 0.73 | 1.19 |
+
+Two statistics exceeded their counts, `years_with_contact` and `interrupted_weekly_series`, by under 1 µs for a light tile. One of three repetitions had a light tile over its count, and another had heavy tiles over theirs.
+They are two of the three cheapest kernels, so the likely cause is that a core got less than the counted 10 GB/s. **The count is thus no bound on a saturated machine.**
+
+Not measured: the counts for AVX2, the portable code and `omop`, and the difference between two neighbouring datasets' whole scans.
