@@ -158,6 +158,10 @@ CASES = {
     "survival_single_days": _define_survival(options={"period_days": 1, "period_count": 20}),
     "incidence": _define_incidence({}),
     "incidence_delayed_entry": _define_incidence({"entry": "entry_day"}, entry_share=0.5),
+    "survival_small_early_risk_set": _define_survival(
+        0.7, {"entry": "entry_day"}, entry_share=0.9994
+    ),
+    "incidence_small_early_risk_set": _define_incidence({"entry": "entry_day"}, entry_share=0.999),
     "rate_repeated_events": _define_rate(_draw_repeated_events, 0.2, bounds={"stays": [0, 40]}),
     "rate_early_events": _define_rate(
         _draw_early_events,

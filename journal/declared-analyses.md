@@ -53,3 +53,21 @@ It covered 95.5 to 98.2% for both cases. Releasing only events² was rejected, s
 An event after `end` is censored. Counting it would bias every capped follow-up, and the opposite mistake, a death on the day after the last admission, shows in the synthetic rows.
 
 `examples/temporal/kaplan_meier.toml` and `incidence_rate.toml` keep their plain SQL, because they are a part of the burst's workload. `examples/studies/` has the declared forms.
+
+## Small early risk sets
+
+Under delayed entry, a period with few patients at risk and no event adds nothing to Greenwood's sum, and later periods with many events then set the interval.
+The limits now also allow for Wilson's limit of no events in the smallest risk set that a later one exceeds twofold, added in quadrature. A competing event lowers the incidence likewise.
+Curves without delayed entry do not change. The table has the coverage at periods 2 and 11, for 6,000 patients, almost no noise and 400 trials.
+
+| Patients observed from day 0 | Survival before | after | Incidence before | after |
+|---|--:|--:|--:|--:|
+| 6 | 66.2%, 49.2% | 98.8%, 99.5% | 94.2%, 95.0% | 99.2%, 100% |
+| 12 | 72.8%, 73.8% | 98.5%, 99.5% | 74.0%, 90.2% | 98.8%, 99.2% |
+| 25 | 92.2%, 92.8% | 98.5%, 99.2% | 76.2%, 86.2% | 98.2%, 99.0% |
+
+With 50 such patients, the last interval's width rose from 0.136 to 0.148. Adding every period's Wilson limit in quadrature covered as well, with 0.153. It was rejected because that
+term grows with the number of periods, also without delayed entry.
+
+The check of the cohort cut the rows only on June 30, so it missed selection within a year: one curve showed 1.000 for 0.858. It now cuts on the first day of each quarter.
+That warns of four more of nine biased cohorts, and gives no new warning for 11 valid ones. Selection within a few weeks can still pass.

@@ -80,6 +80,33 @@ loosely, so that probably needs the histogram in each run. Other intervals becam
 for patients who may not exist, and a detected cut-off without a histogram is finite only in name. The remedies are the histogram, and
 SQL that limits each patient's rows itself, as most examples do.
 
+## After an independent test
+
+The tables above are from before these changes. The test used other cohorts, with 860,000 rows at three hospitals, a limit of 50 and 400 trials a case.
+
+| Fault | Change | Effect |
+|---|---|---|
+| Undetected clamping had no allowance. A sum of per-patient counts was 9% low, with a coverage of 0%. | Clamping shares the allowance of hidden patients: a sum at most doubles. | 100%, with a half width of 46%. |
+| A declared rate showed 0.142 for 0.154, and covered in 0%. | Estimators of rates, proportions and odds get a second interval from their totals' allowances. A patient has at most 125 person-years, which keeps its lower end close. | 100%: 0.134 to 0.289, beside 0.140 to 0.144. |
+| With a histogram, a mean covered 95.5% at a limit of 64 and 0.8% at 50. The whole bin from 33 to 64 counted as over the limit, which read as a selective filter. | The bins wholly above the limit decide that, if any is occupied. | 94% with 60 patients of 1,500 rows, and 100% with 240 of 500. The clean mean keeps its half width of 1.4%. |
+| A histogram widened intervals on clean data: a sum from 52% to 63%, and a self-join from 128% to 611%. | Only a few patients whom it shows in bins above the limit can take a loss past the kept total. | Both equal the widths without a histogram, within 0.2 points. |
+| Tables called the wide interval a noise interval, so a met margin of 0.8% stood beside 570,807 to 1,160,650. | Tables, CSV and charts show the noise interval. The other has its own column, where it differs. | |
+| `audit verify` printed the intervals of an export's unsigned `loss_bound`. | It prints those that the signed partials give, and refuses a bound below the signed count. | |
+
+Options that were not taken:
+
+- **Widen an estimator's own `low` and `high` for undetected cut-offs.** Every rate with a bound on its events would end at twice its value, and no rate ratio from 0.5 to 2 could be significant.
+- **Bound clamped values by the schema or the histogram.** A per-patient count is at most the patient's rows, but the release does not say that a sum's argument is such a count.
+  The reader could compile the SQL for the argument's domain, which would narrow sums of a column with a small range. It was not built.
+- **Never let a histogram widen an interval.** The self-join's coverage with 60 large patients fell from 95% to 0%, since they supply nearly all its pairs.
+  So a histogram still widens where it shows such patients, also if the filter happens to miss them: one filtered count over a Pareto tail went from 45% to 250%.
+- **Use the schema's `patient_row_limit` without a histogram too.** It was built, by listing the datasets with the histograms, and would cut the bound of a detected cut-off sixfold for the shipped schema.
+  But a result's intervals then changed whenever the hub was unreachable or a hospital had imported again, and a result must read the same each time. The limit has to be in a signed document first.
+- **A hidden ratio of 0.25.** The clean count had a half width of 12.9%, but sums covered 0% with 60 patients of 1,500 rows.
+
+The argument above sets no particular width: covering a loss of 8% needs a half width of 4%. The 51% follows from the assumed ratio, and "hundreds of patients" from the
+tenth of epsilon that the cut-off counts get.
+
 ## The quotient of two columns
 
 [No release makes it right](bugs/separately-bounded-columns.md). Both columns now have finite intervals that cover, so the quotients that they allow

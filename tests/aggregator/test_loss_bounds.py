@@ -6,6 +6,7 @@ import random
 import pytest
 
 from benchmarks.cutoffs import build_statistic, run_trials, write_cohort
+from riverbend import inference
 from riverbend.aggregator.combine import combine_partials
 from riverbend.aggregator.cutoff_intervals import widen_intervals
 from riverbend.aggregator.cutoffs import combine_cutoff_counts
@@ -14,12 +15,16 @@ from riverbend.aggregator.margins import TotalNoise
 from riverbend.aggregator.row_histogram import BIN_ENDS, build_row_histogram
 from riverbend.aggregator.totals import add_partials
 from riverbend.client import row_limits
+from riverbend.client.estimator_checks import LocalResult
 from riverbend.engine.reference.executor import prepare_statistic
 from riverbend.importing.importer import import_files
 from riverbend.model.epsilon import parse_epsilon
+from riverbend.privacy.noise import add_noise
 from riverbend.protocol.schema import load_default_schema
+from riverbend.query.compiler import compile_statistic
 from riverbend.storage.snapshot import open_snapshot
 from tests.aggregator.simulation import assert_coverage
+from tests.inference.test_declared_analyses import load_draft
 from tests.query.harness import NOISELESS_EPSILON, compile_sql, make_statistic
 from tests.query.test_sql_cutoffs import write_patients
 
@@ -59,6 +64,8 @@ def build_histogram(counts_by_end):
         (f"SELECT count(*) FROM visits WHERE {INPATIENT}", 10, ["no histogram", "histogram"]),
         (f"SELECT count_if({INPATIENT}) / count(*) FROM visits", 3, ["no histogram", "histogram"]),
         ("SELECT avg(age) FROM visits", 100, ["histogram"]),
+        # Many patients share the limit's bin, and few exceed the limit.
+        ("SELECT avg(age) FROM visits", 60, ["histogram"]),
     ],
 )
 def test_intervals_cover_a_few_very_large_patients(cohort, sql, row_limit, methods):
@@ -132,3 +139,112 @@ def test_histogram_bounds_the_pairs_of_a_join():
     histogram = row_limits.convert_histogram(stored, make_statistic(sql, 100), schemas)
     assert stored.bound_lost_rows(100, 10) == 0
     assert histogram.bound_lost_rows(100, 10) >= 10 * (64 * 63 // 2 - 100)
+
+
+@pytest.mark.parametrize("row_limit", [33, 50, 63, 64])
+def test_allowance_of_a_mean_does_not_depend_on_the_limit_within_its_bin(row_limit):
+    release = compile_sql("SELECT avg(age) FROM visits", row_limit).release
+    histogram = build_histogram({8: 80_000, 64: 2000, 2048: 60})
+    counts = combine_cutoff_counts(release, [[800_000, 0, 60]], EPSILON)
+    (bound,) = list_loss_bounds(release, counts, histogram)
+    assert not counts[0].is_detected and bound.max_count >= 60 * (2048 - row_limit)
+
+
+@pytest.mark.parametrize("counts_by_end", [{8: 80_000, 64: 2000}, {8: 80_000, 64: 100}])
+@pytest.mark.parametrize("cutoff_count", [0, 2000])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT sum(age) AS n FROM visits",
+        f"SELECT count(*) AS n FROM visits WHERE {INPATIENT}",
+        """SELECT count(*) AS n FROM visits a JOIN visits b
+            ON a.patient_id = b.patient_id AND a.admit_date < b.admit_date""",
+    ],
+)
+def test_histogram_without_large_patients_widens_no_total(sql, cutoff_count, counts_by_end):
+    statistic, schemas = make_statistic(sql, 50), [load_default_schema()]
+    release = compile_sql(sql, 50).release
+    values = [2_000_000] * (release.value_count - len(release.cutoff_components))
+    values += [cutoff_count * (item.cutoff_cause == "rows") for item in release.cutoff_components]
+    histogram = row_limits.convert_histogram(build_histogram(counts_by_end), statistic, schemas)
+    counts = combine_cutoff_counts(release, [values], EPSILON)
+    noise, (default,) = compute_intervals(release, values)
+    bounds = list_loss_bounds(release, counts, histogram)
+    (intervals,) = widen_intervals(
+        add_partials(release, [values], EPSILON), {}, counts, bounds, noise
+    )
+    assert noise[0]["n"][1] < intervals["n"][1] <= default["n"][1]
+
+
+def test_few_large_patients_in_a_histogram_can_more_than_double_a_filtered_count():
+    release = compile_sql(f"SELECT count(*) AS n FROM visits WHERE {INPATIENT}", 5).release
+    histogram = build_histogram({8: 80_000, 64: 2000, 2048: 60})
+    counts = combine_cutoff_counts(release, [[20_000, 60]], EPSILON)
+    (bound,) = list_loss_bounds(release, counts, histogram)
+    _, (intervals,) = compute_intervals(release, [20_000, 60], bounds=bound)
+    assert intervals["n"][1] > 3 * 20_000
+
+
+def count_visits(snapshot):
+    plan = compile_sql("SELECT count(*) FROM visits", 1000)
+    return prepare_statistic(plan, snapshot).execute({})[0]
+
+
+def run_clamped_trials(snapshot, **fields):
+    """Yield results of three hospitals that each have snapshot."""
+    draft, generator = load_draft(max_rows_per_patient=1, **fields), random.Random(0)
+    plan = compile_statistic(draft.statistic, snapshot.schema)
+    values = prepare_statistic(plan, snapshot).execute({})
+    for _ in range(20):
+        partials = [
+            add_noise(plan.release, values, EPSILON, generator.randbytes(32)) for _ in range(3)
+        ]
+        counts = combine_cutoff_counts(plan.release, partials, EPSILON)
+        assert not any(count.is_detected for count in counts)
+        yield LocalResult(draft, add_partials(plan.release, partials, EPSILON), {}, counts)
+
+
+@pytest.mark.parametrize(
+    ("function", "divisor"),
+    [
+        ("sum", 1),
+        pytest.param(
+            "avg",
+            30_000,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a mean has no allowance for clamping"
+            ),
+        ),
+    ],
+)
+def test_interval_covers_undetected_clamping(cohort, function, divisor):
+    sql = f"SELECT {function}(n) AS x FROM (SELECT count(*) AS n FROM visits GROUP BY patient_id)"
+    expected = 3 * count_visits(cohort) / divisor
+    for result in run_clamped_trials(cohort, sql=sql, bounds={"n": [0, 100]}):
+        assert result.noise_intervals[0]["x"][1] < expected
+        low, high = result.intervals[0]["x"]
+        assert low <= expected <= high < 2 * expected
+
+
+def test_clamping_widens_only_the_sums_that_it_can_affect():
+    sql = """SELECT sum(age) AS total, sum(least(age, 20)) AS capped, count(*) AS n
+        FROM (SELECT max(age) AS age FROM visits GROUP BY patient_id)"""
+    release = compile_sql(sql, 1, bounds={"age": [18, 90]}).release
+    (noise,), (intervals,) = compute_intervals(release, [9_000_000] * 3 + [0])
+    assert (intervals["capped"], intervals["n"]) == (noise["capped"], noise["n"])
+    assert intervals["total"][1] == pytest.approx(2 * noise["total"][1], rel=0.001)
+    assert 0.99 * noise["total"][0] < intervals["total"][0] < noise["total"][0]
+
+
+def test_rate_without_limits_covers_undetected_clamping(cohort):
+    sql = """SELECT count(*) AS stays, 5 * max(length_of_stay) AS years, max(sex) AS sex
+        FROM (FROM visits WHERE sex <> 'U') GROUP BY patient_id"""
+    fields = {"rate": {"events": "stays", "person_years": "years", "by": ["sex"]}}
+    expected = count_visits(cohort) / 50_000
+    bounds = {"stays": [0, 60], "years": [0, 12]}
+    for result in run_clamped_trials(cohort, sql=sql, bounds=bounds, **fields):
+        table = inference.estimate_rate(result, by=[])
+        assert table["high"] < expected < table["high_without_limits"] < 2.2 * table["high"]
+        assert table["low_without_limits"] <= table["low"]
+        ratio = inference.estimate_rate_ratio(result, "events", "person_years", "sex", by=[])
+        assert ratio["low_without_limits"] < ratio["low"] < ratio["high"] < 2

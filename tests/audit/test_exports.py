@@ -174,7 +174,7 @@ def test_other_authorities_versions_and_files_are_refused(history, tmp_path):
     for content, cause in (
         (b"", "not a Riverbend export"),
         (history.ledger_path.read_text().encode("utf-16"), "UTF-8"),
-        (b'{"format": "riverbend-ledger", "version": 6}', "format version 6"),
+        (b'{"format": "riverbend-ledger", "version": 7}', "format version 7"),
     ):
         path.write_bytes(content)
         with pytest.raises(InvalidRequestError, match=cause):

@@ -1,5 +1,6 @@
 """A published row histogram advises a row limit before the charge, and bounds what it cuts off."""
 
+import csv
 import json
 from decimal import Decimal
 
@@ -7,6 +8,7 @@ import pytest
 
 from benchmarks.cutoffs import write_cohort
 from riverbend.audit.export import format_result
+from riverbend.audit.lines import VerificationError
 from riverbend.audit.verify import verify_export
 from riverbend.client import row_limits
 from riverbend.protocol.schema import load_default_schema, load_schema
@@ -60,9 +62,17 @@ def test_histogram_advises_a_limit_and_narrows_intervals(cli, cluster, tmp_path)
     path = tmp_path / "result.jsonl"
     path.write_text(format_result(result))
     report = verify_export(path, cluster.directory / "authority/ca.pem")
-    assert report.intervals == result.intervals
+    # The report's intervals follow from the signed partials alone.
+    assert report.intervals[0]["n"][1] >= kept_count + 60 * 100_000
+    assert report.noise_intervals == result.noise_intervals
     assert "row histogram" in report.notes[-1]
-    assert "loss_bound" in json.loads(path.read_text().splitlines()[-2])
+    *lines, cutoff_line, row_line = map(json.loads, path.read_text().splitlines())
+    row_line["intervals"] = result.noise_intervals[0]
+    for bound in ([0, 0, 0.0], [-1, 0, 0.0]):
+        edited_lines = [*lines, cutoff_line | {"loss_bound": bound}, row_line]
+        path.write_text("".join(json.dumps(line) + "\n" for line in edited_lines))
+        with pytest.raises(VerificationError, match="below the signed cut-off count"):
+            verify_export(path, cluster.directory / "authority/ca.pem")
 
     # The histogram does not describe a later import.
     write_cohort(tmp_path / "later.parquet", 2000, 30, 9000, seed=0)
@@ -71,6 +81,24 @@ def test_histogram_advises_a_limit_and_narrows_intervals(cli, cluster, tmp_path)
     with cluster.connect("rika") as rika:
         later = rika.execute_run(result.run.request_id, reuse=False)
     assert later.intervals[0]["n"][1] > kept_count + 30 * 8900 + 30 * 900
+
+
+def test_noise_interval_is_shown_apart_from_the_interval_without_limits(cli, cluster, tmp_path):
+    sql = "SELECT count(*) AS n, count(DISTINCT patient_id) AS patients FROM visits"
+    request = submit_study(cluster, sql=sql, epsilon=1, max_rows_per_patient=1000)
+    result = run_study(cluster, approve_study(cluster, request))
+    (low, high), (_, unlimited_high) = result.noise_intervals[0]["n"], result.intervals[0]["n"]
+    assert high < unlimited_high
+    table = result.tabulate_rows()
+    assert table.columns[:3] == ["n", "n 95% noise interval", "n interval without limits"]
+    assert table.columns[3:] == ["patients", "patients 95% noise interval"]
+    ranges = [f"{low:,} to {high:,}", f"{low:,} to {unlimited_high:,}"]
+    assert [str(table.rows[0][name]) for name in table.columns[1:3]] == ranges
+    (row,) = csv.DictReader(result.to_csv().splitlines())
+    assert (int(row["n_high"]), int(row["n_high_without_limits"])) == (high, unlimited_high)
+    assert "patients_high_without_limits" not in row
+    assert any("To narrow it" in notice for notice in result.caveats.loss_notices)
+    assert all(text in result._repr_html_() for text in ranges)
 
 
 def test_histogram_of_several_tables_with_gaussian_noise(create_cluster):

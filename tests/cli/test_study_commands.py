@@ -113,7 +113,7 @@ def test_study_from_request_to_ledger(cli, study, monkeypatch):
     output = cli.run("run", "show", result["id"][:8], study.rika, "--format=csv")
     assert [list(row.values())[:4] for row in csv.DictReader(io.StringIO(output.stdout))] == [
         [row["sex"], *map(str, (row["visits"], *interval["visits"]))]
-        for row, interval in zip(result["rows"], result["intervals"], strict=True)
+        for row, interval in zip(result["rows"], result["noise_intervals"], strict=True)
     ]
     assert "Contributors: hospital-01, hospital-02" in output.stderr
     assert f"{totals[0]:,}" in cli.run("run", "wait", result["id"], study.rika).stdout

@@ -119,7 +119,9 @@ def check_result(cluster, rika, result, check_page):
     assert rika.locator(".chart .point").count() == rika.locator(".chart .interval").count() == 18
     rows = list(csv.DictReader(download_file(rika, "Download CSV").read_text().splitlines()))
     assert [int(row["stays"]) for row in rows] == [row["stays"] for row in result.rows]
-    assert [int(row["stays_low"]) for row in rows] == [row["stays"][0] for row in result.intervals]
+    assert [int(row["stays_low"]) for row in rows] == [
+        row["stays"][0] for row in result.noise_intervals
+    ]
     path = download_file(rika, "Download signed export")
     report = verify_export(path, cluster.directory / "authority/ca.pem")
     assert (report.rows, report.excluded) == (result.rows, {"hospital-03": "deadline"})

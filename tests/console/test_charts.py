@@ -48,13 +48,6 @@ def test_unbounded_interval_is_clipped_and_noted():
     assert chart.y_range == (-3, 6) and "shortened" in chart.notes[0]
 
 
-def test_intervals_that_a_cutoff_opened_do_not_flatten_small_rates():
-    rows = [{"sex": "F", "rate": 0.002}, {"sex": "M", "rate": 0.004}]
-    noise_intervals = [{"rate": (row["rate"] - 1e-4, row["rate"] + 1e-4)} for row in rows]
-    chart = build_chart("rate", rows, [{"rate": (0, 1)}] * 2, noise_intervals=noise_intervals)
-    assert chart.y_range == (0, 0.008) and "shortened" in chart.notes[0]
-
-
 def test_rows_without_distinct_keys_are_numbered():
     assert build_test_chart([{"sex": "F"}] * 2, [1, 2]).x_labels == ["1", "2"]
     keys = [{"code": code, "label": code * 2} for code in "AB"]

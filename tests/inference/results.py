@@ -37,6 +37,7 @@ class SimulatedResult:
     noise_intervals: list
     caveats: Caveats
     totals: object
+    cutoff_counts: tuple = ()
 
     def list_plan_inputs(self, owner=None):
         return [(self.totals, {})]

@@ -1,4 +1,4 @@
-"""A short run of benchmarks/coverage.py, whose 400 trials for each case are in the docs."""
+"""Some cases of benchmarks/coverage.py, whose results are in the docs."""
 
 import numpy as np
 import pytest
@@ -13,15 +13,17 @@ from tests.inference.results import draw_patients, run_statistic
     [
         ("survival_falling_hazard", "mixed"),
         ("incidence_delayed_entry", "mixed"),
+        ("survival_small_early_risk_set", "sampling"),
+        ("incidence_small_early_risk_set", "sampling"),
         ("rate_repeated_events", "sampling"),
         ("rate_early_events", "sampling"),
         ("table_one", "noisy"),
     ],
 )
 def test_intervals_cover_the_population(name, regime):
-    """Of 150 trials, 90% is almost three standard errors below 95%."""
-    shares = measure_coverage(CASES[name], regime, 150, seed=0)
-    assert all(covered >= 0.9 for covered, *_ in shares.values()), shares
+    """Of 400 trials, 92% is almost three standard errors below 95%."""
+    shares = measure_coverage(CASES[name], regime, 400, seed=0)
+    assert all(covered >= 0.92 for covered, *_ in shares.values()), shares
 
 
 def test_table_one_shows_no_imbalance_that_is_only_noise():

@@ -6,10 +6,13 @@ import numpy as np
 import pytest
 
 from benchmarks.models import WEIBULL_SQL, ReferenceSums, compile_model, generate_weibull_patients
+from riverbend import UnavailableError
 from riverbend.inference.regression import estimate_cohort_size
 from riverbend.inference.simulation import simulate_fit
 from riverbend.model.design import build_design
 from riverbend.model.epsilon import parse_epsilon
+from riverbend.protocol.hub_calls import GetRunStatus
+from tests.cli.test_interrupted_spending import fail_calls
 from tests.console.studies import approve_study, submit_study
 
 SQL = """SELECT count_if(visit_type = 'inpatient') AS stays, max(sex) = 'F' AS female
@@ -57,3 +60,26 @@ def test_a_hopeless_fit_is_charged_one_round(create_cluster):
         assert len(rika.fit_model(unstopped.id).run_ids) == 5
     with cluster.connect("rika") as rika:
         assert rika.choose_fit_id(request.id)[1]
+
+
+def test_an_interrupted_hopeless_fit_resumes_without_another_charge(create_cluster, monkeypatch):
+    cluster = create_cluster(keeps_results=True)
+    fields = {"sql": SQL, "bounds": {"stays": [0, 5]}, "max_rows_per_patient": 1, "max_runs": 9}
+    request = approve_study(cluster, submit_study(cluster, model=MODEL, **fields))
+
+    def resume_fit(fit_id):
+        with cluster.connect("rika") as rika, monkeypatch.context() as patch:
+            fail_calls(patch, lambda call: isinstance(call, GetRunStatus), UnavailableError("down"))
+            with pytest.raises(UnavailableError):
+                rika.fit_model(request.id, fit_id=fit_id)
+        with cluster.connect("rika") as rika:
+            earlier_ids = {run.id for run in rika.list_runs(request_id=request.id)}
+            fit = rika.fit_model(request.id, fit_id=fit_id)
+            return fit, earlier_ids, {run.id for run in rika.list_runs(request_id=request.id)}
+
+    # Noise passes the threshold in under 1 of 100 fits.
+    outcomes = (resume_fit(f"fit-{index}") for index in range(6))
+    fit, earlier_ids, later_ids = next(item for item in outcomes if len(item[0].run_ids) == 1)
+    assert fit.is_finished and "stop_early = false" in fit.failure
+    assert fit.run_ids[0] in earlier_ids and later_ids == earlier_ids
+    assert set(fit.charges.values()) == {Decimal("0.01")}

@@ -53,6 +53,15 @@ def test_a_cohort_or_group_that_later_rows_decide_has_a_warning(clause, options)
 
 
 @pytest.mark.parametrize(
+    ("start", "end"), [("2019-07-01", "2020-06-30"), ("2019-01-01", "2019-06-30")]
+)
+def test_selection_by_the_events_within_one_year_has_a_warning(start, end):
+    clause = f"WHERE first_day < '{start}' AND (admitted_on IS NULL OR admitted_on > '{end}')"
+    warnings = list_warnings(clause, f"*, DATE '{start}' AS index_day", start="index_day")
+    assert any(item.startswith("Rows after index_day decide") for item in warnings)
+
+
+@pytest.mark.parametrize(
     ("clause", "columns", "options"),
     [
         ("", "*", {"study_end": "2020-12-31"}),

@@ -336,7 +336,8 @@ def test_the_interval_of_a_patient_count_covers_those_who_were_cut_off():
     result = catalog.query("SELECT sum(n) AS x, sum(2 * n) AS y FROM cells WHERE code = 'E11'")
     x, y = result.rows[0].values()
     assert result.intervals[0]["x"] == (x, x + 200)
-    assert y + 400 <= result.intervals[0]["y"][1] < np.inf
+    # In a weighted sum, each of 200 patients can be missing from each of the 15 cells.
+    assert result.intervals[0]["y"] == (y, y + 2 * 200 * 15)
 
 
 @pytest.mark.parametrize("schema_name", ["visits", "omop"])

@@ -52,6 +52,10 @@ class RowHistogram(NamedTuple):
         """Return the most patients in bins who can have more than row_limit rows."""
         return sum(self._bound_count(item) for item in self.bins if item.max_rows > row_limit)
 
+    def bound_count_above_bin(self, row_limit: int) -> int:
+        """Return the most patients in the bins whose row counts all exceed row_limit."""
+        return sum(self._bound_count(item) for item in self.bins if item.min_rows > row_limit)
+
     def bound_lost_rows(self, row_limit: int, patient_count: int) -> int:
         """Return the most rows that patient_count patients in bins can have beyond row_limit."""
         row_count = 0

@@ -13,7 +13,7 @@ from riverbend.aggregator.margins import (
     list_epsilons,
 )
 from riverbend.model.expressions import Value
-from riverbend.model.release import CellTable, CutoffCause, Measure, ReleaseSpec
+from riverbend.model.release import CellTable, Component, CutoffCause, Measure, ReleaseSpec
 from riverbend.system.errors import InvalidRequestError
 
 
@@ -42,7 +42,7 @@ class Totals:
         self.release = release
         self.values = values
         self.noises = noises
-        # If set, the intervals cover the values without max_rows_per_patient.
+        # If set, the intervals cover the values without max_rows_per_patient and [bounds].
         self.loss_bounds: dict[CutoffCause, LossBound] = {}
         self.spans: list[list[slice]] = []
         end = 0
@@ -89,14 +89,19 @@ class Totals:
         return bound if component.max_contributions == get_row_limit(self.release) else None
 
     def compute_sum_losses(self, table_index: int, measure: Measure) -> list[Sequence[float]]:
-        """Return how far cut-off rows can lower and raise each cell's count or sum, or []."""
-        if not (bound := self.find_loss_bound(table_index, measure)):
-            return []
+        """Return how far cut-offs can lower and raise each cell's count or sum, or []."""
         index = measure.component_indexes[0]
         component = self.release.tables[table_index].components[index]
+        bounds: dict[CutoffCause, LossBound] = {}
+        if bound := self.find_loss_bound(table_index, measure):
+            bounds["rows"] = bound
+        if "clamping" in self.loss_bounds and _has_clamping_count(self.release, component):
+            bounds["clamping"] = self.loss_bounds["clamping"]
+        if not bounds:
+            return []
         sums = self.values[self.spans[table_index][index]]
         margin = self.noises[table_index][index].compute_margin()
-        losses = compute_total_losses(component, sums, margin, bound)
+        losses = compute_total_losses(component, sums, margin, bounds)
         return [self._convert_sums(table_index, measure, items) for items in losses]
 
     def _convert_sums(self, table_index: int, measure: Measure, sums: list[int]) -> Sequence[float]:
@@ -109,6 +114,14 @@ class Totals:
         if exponent == 0:
             return sums
         return [(value * multiplier + divisor // 2) // divisor for value in sums]
+
+
+def _has_clamping_count(release: ReleaseSpec, component: Component) -> bool:
+    """Return whether component is a sum, and release counts the patients outside its range."""
+    return component.kind == "sum" and any(
+        item.cutoff_cause == "clamping" and item.label.endswith(component.describe_range())
+        for item in release.cutoff_components
+    )
 
 
 def expand_table_key(table: CellTable, name: str) -> list[Value]:

@@ -31,7 +31,7 @@ from riverbend.transport.identity import Verifier
 Line = dict[str, Any]
 T = TypeVar("T", bound=msgspec.Struct)
 
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 MAX_LINE_LENGTH = 64 * 2**20
 # What reading a field of the wrong name, type or range raises.
 MALFORMED_ERRORS = (

@@ -47,4 +47,5 @@ class ResultReport(msgspec.Struct, frozen=True, kw_only=True):
     columns: list[str]
     rows: list[dict[str, Any]]
     intervals: list[dict[str, Any]]
+    noise_intervals: list[dict[str, Any]]
     notes: list[str]

@@ -56,8 +56,8 @@ _EXACT_VERSION = 3
 # Floating-point results may differ in their last digits between processors.
 _RELATIVE_TOLERANCE = 1e-9
 _HISTOGRAM_NOTE = (
-    "The intervals' allowance for cut-off rows is not verified: it derives from a row histogram "
-    "that the export does not include."
+    "The export's allowance for cut-off rows is not verified: it derives from a row histogram that "
+    "the export does not include. The intervals of this report do not use it."
 )
 
 
@@ -88,7 +88,7 @@ def _write_exclusion(owner: str, reason: str) -> Line:
 
 
 def _write_cutoff(count: CutoffCount, bound: LossBound | None) -> Line:
-    """bound is one that a row histogram gave, so it does not follow from the export's partials."""
+    """bound derives from a row histogram, and not from the export's partials."""
     names = ("cause", "description", "columns", "patient_count", "low", "high")
     line = {"type": "cutoff"} | {name: getattr(count, name) for name in names}
     return line | ({"loss_bound": bound} if bound else {})
@@ -181,17 +181,20 @@ class ResultVerification:
         counts = combine_cutoff_counts(request.release, values, epsilons)
         default_bounds = list_loss_bounds(request.release, counts)
         bounds = list(map(self._read_loss_bound, counts, default_bounds))
-        intervals = table.intervals
+        intervals = stated_intervals = table.intervals
         if counts:
             totals = add_partials(request.release, values, epsilons)
-            intervals = widen_intervals(totals, parameters, counts, bounds, intervals)
+            stated_intervals, intervals = (
+                widen_intervals(totals, parameters, counts, items, table.intervals)
+                for items in (bounds, default_bounds)
+            )
         # Release 0.5 opened the intervals for every detected cut-off.
         open_intervals = open_biased_intervals(request.release, counts, table.intervals)
         # The header is not signed, but the request is.
         is_earlier = request.draft.statistic.is_before_version_3 and self._version < _EXACT_VERSION
         checked_names = _list_total_columns(request.release) if is_earlier else table.columns
-        interval_notes = self._verify_rows(table, intervals, open_intervals, checked_names)
-        if bounds != default_bounds:
+        interval_notes = self._verify_rows(table, stated_intervals, open_intervals, checked_names)
+        if stated_intervals != intervals:
             interval_notes.append(_HISTOGRAM_NOTE)
         notices = list_version_notices(request.draft.statistic) + list_cutoff_notices(counts)
         omitted_counts = {owner: draw.omitted_count for owner, draw in partials.items()}
@@ -211,6 +214,7 @@ class ResultVerification:
             columns=table.columns,
             rows=table.rows,
             intervals=intervals,
+            noise_intervals=table.intervals,
         )
 
     def _read_loss_bound(self, count: CutoffCount, default: LossBound | None) -> LossBound | None:
@@ -218,6 +222,13 @@ class ResultVerification:
         line = self._read_line("a cut-off count", "cutoff")
         bound = default and msgspec.convert(line.get("loss_bound"), LossBound | None)
         check_rendering(line, _write_cutoff(count, bound))
+        if bound:
+            # Each detected patient has lost a row, unless clipping only scaled her rows.
+            min_count = count.low if count.is_detected and not count.is_clipped else 0
+            require_condition(
+                min(bound) >= 0 and bound.max_count >= min_count,
+                "loss_bound is negative, or below the signed cut-off count",
+            )
         return bound or default
 
     def _verify_answers(

@@ -29,7 +29,7 @@ from riverbend.cli.run import wait_for_result
 from riverbend.system.configuration import Profile, load_config
 from riverbend.system.errors import InvalidRequestError
 from riverbend.views.formatting import SHORT_ID_LENGTH
-from riverbend.views.results import INTERVAL_NOTE, tabulate_estimates
+from riverbend.views.results import describe_intervals, tabulate_estimates
 
 command = CommandGroup()
 
@@ -147,6 +147,8 @@ def _print_ledger_report(report: LedgerReport) -> None:
 
 
 def _print_result_report(report: ResultReport) -> None:
-    _print_fields(report, "columns", "rows", "intervals", "notes")
-    print_blocks([tabulate_estimates(report.columns, report.rows, report.intervals), INTERVAL_NOTE])
+    _print_fields(report, "columns", "rows", "intervals", "noise_intervals", "notes")
+    intervals = report.noise_intervals, report.intervals
+    table = tabulate_estimates(report.columns, report.rows, *intervals)
+    print_blocks([table, describe_intervals(*intervals)])
     print_text("\nVerified: the rows are what the contributors' signed partials combine to.")

@@ -149,7 +149,8 @@ def print_dry_run(dry_run: "DryRun", output_format: OutputFormat) -> None:
         print_json(dry_run)
         return
     if output_format == "csv":
-        text = format_result_csv(dry_run.columns, dry_run.rows, dry_run.intervals, dry_run.caveats)
+        arguments = dry_run.columns, dry_run.rows, dry_run.noise_intervals
+        text = format_result_csv(*arguments, dry_run.caveats, dry_run.intervals)
         print(text, end="", flush=True)
     else:
         print_blocks(dry_run.list_blocks())

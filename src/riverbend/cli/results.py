@@ -19,13 +19,13 @@ if TYPE_CHECKING:
 def describe_result(result: "ResultTable") -> dict[str, object]:
     """Return the fields that every result has in JSON."""
     run = result.run
-    fields = ("state", "columns", "rows", "intervals", "contributors", "excluded")
+    fields = ("state", "columns", "rows", "intervals", "noise_intervals", "contributors")
     return (
         {"id": run.id, "request_id": run.request_id}
         | {"parameters": run.parameters, "epsilon": run.epsilon, "interval_kind": INTERVAL_NAME}
         | {
             name: getattr(result, name)
-            for name in (*fields, "charges", "cutoff_counts", "cutoff_notices")
+            for name in (*fields, "excluded", "charges", "cutoff_counts", "cutoff_notices")
         }
     )
 
@@ -41,7 +41,7 @@ def print_result(result: "Result", output_format: OutputFormat) -> None:
             "partials",
             "is_resumed",
         )
-        names += ("generation", "other_generations", "noise_intervals", "is_published")
+        names += ("generation", "other_generations", "is_published")
         names += ("estimates",) if result.estimates else ()
         fields = describe_result(result) | {name: getattr(result, name) for name in names}
         versions = {owner: item._asdict() for owner, item in result.data_versions.items()}

@@ -8,10 +8,9 @@ from typing import TYPE_CHECKING, Any, Literal
 
 import msgspec
 
-from riverbend.aggregator.cutoff_intervals import widen_intervals
 from riverbend.aggregator.cutoffs import CutoffCount, combine_cutoff_counts, list_cutoff_notices
 from riverbend.aggregator.description import ErrorEstimate
-from riverbend.aggregator.loss_bounds import list_loss_bounds, list_loss_notices
+from riverbend.aggregator.loss_bounds import list_loss_notices
 from riverbend.aggregator.totals import add_partials
 from riverbend.client import model_checks
 from riverbend.client.affordability import RunCost, describe_charges, has_expired
@@ -147,6 +146,7 @@ class DryRun(msgspec.Struct, kw_only=True, dict=True):
     columns: list[str]
     rows: list[dict[str, Any]]
     intervals: list[dict[str, Any]]
+    noise_intervals: list[dict[str, Any]]
     # Counted on one copy of the synthetic table. No interval includes these biases.
     cutoffs: list[Cutoff]
     # As in a Result: noised, and over all datasets.
@@ -163,7 +163,6 @@ class DryRun(msgspec.Struct, kw_only=True, dict=True):
         from riverbend.inference.declared import list_declared_estimates
 
         self.release, self.request = result.release, result.request
-        self.noise_intervals = result.noise_intervals
         self.list_plan_inputs = result.list_plan_inputs
         self.estimates = list_declared_estimates(self)
 
@@ -188,7 +187,7 @@ class DryRun(msgspec.Struct, kw_only=True, dict=True):
             return self.coefficients.list_blocks()
         return [
             *list_estimate_blocks(self.estimates),
-            tabulate_estimates(self.columns, self.rows, self.intervals),
+            tabulate_estimates(self.columns, self.rows, self.noise_intervals, self.intervals),
             self.caveats.get_cutoff_section(),
             Section("Cut off in one dataset, exactly", [c.describe_share() for c in self.cutoffs]),
             Section("Proposed bound", self.proposal.list_sentences() if self.proposal else []),
@@ -270,6 +269,7 @@ def dry_run_draft(
                 columns=fit.columns,
                 rows=fit.rows,
                 intervals=[{} for _ in fit.rows],
+                noise_intervals=[{} for _ in fit.rows],
                 cutoffs=[],
                 proposal=None,
                 cutoff_counts=[],
@@ -284,17 +284,17 @@ def dry_run_draft(
         for _ in draft.datasets
     ]
     totals = add_partials(plan.release, partials, draft.epsilon)
-    table = LocalResult(draft, totals, decoded)
-    cutoff_counts = combine_cutoff_counts(plan.release, partials, draft.epsilon)
-    bounds = list_loss_bounds(plan.release, cutoff_counts)
+    counts = combine_cutoff_counts(plan.release, partials, draft.epsilon)
+    table = LocalResult(draft, totals, decoded, counts)
     dry_run = create_dry_run(
         columns=table.columns,
         rows=table.rows,
-        intervals=widen_intervals(totals, decoded, cutoff_counts, bounds, table.noise_intervals),
+        intervals=table.intervals,
+        noise_intervals=table.noise_intervals,
         cutoffs=cutoffs,
         proposal=proposal,
-        cutoff_counts=cutoff_counts,
-        cutoff_notices=list_cutoff_notices(cutoff_counts),
+        cutoff_counts=table.cutoff_counts,
+        cutoff_notices=list_cutoff_notices(table.cutoff_counts),
     )
     dry_run.attach_result(table)
     return dry_run

@@ -1,8 +1,11 @@
 """Lets the estimators refuse a request's SQL before any run of it is charged."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from riverbend.aggregator.combine import build_table, read_columns
+from riverbend.aggregator.cutoff_intervals import widen_intervals
+from riverbend.aggregator.cutoffs import CutoffCount
+from riverbend.aggregator.loss_bounds import list_loss_bounds
 from riverbend.aggregator.totals import Totals
 from riverbend.inference.cells import NOISED_SELECTION_MESSAGE, ColumnKind, has_column_kind
 from riverbend.inference.lineage import has_noised_condition, list_measures
@@ -24,11 +27,15 @@ class LocalResult:
         draft: RequestDraft,
         totals: Totals,
         parameters: Mapping[str, ParameterValue],
+        cutoff_counts: Sequence[CutoffCount] = (),
     ) -> None:
         self.release = release = totals.release
         self.request = RequestDocument(author="", draft=draft, release=release, columns_read=())
         table = build_table(release, read_columns(totals, parameters))
         self.columns, self.rows, self.noise_intervals = table.columns, table.rows, table.intervals
+        self.cutoff_counts = counts = list(cutoff_counts)
+        bounds = list_loss_bounds(release, counts)
+        self.intervals = widen_intervals(totals, parameters, counts, bounds, table.intervals)
         self.caveats = Caveats(len(draft.datasets), {}, [], False)
         self._inputs = totals, parameters
 

@@ -17,7 +17,7 @@ from riverbend.views.charts import Chart, build_chart, build_estimates_chart, li
 from riverbend.views.formatting import Table
 from riverbend.views.markup import render_blocks, render_element
 from riverbend.views.requests import list_declarations
-from riverbend.views.results import INTERVAL_NOTE, format_exclusions
+from riverbend.views.results import format_exclusions
 from riverbend.views.survival import list_survival_columns
 from riverbend.views.svg import CHART_STYLE, render_chart
 from riverbend.views.terminal import format_blocks
@@ -123,7 +123,7 @@ class Report:
         return [
             privacy,
             bound,
-            INTERVAL_NOTE,
+            self.result.interval_note,
             *self.result.cutoff_notices,
             *self.result.caveats.loss_notices,
         ]
@@ -163,11 +163,10 @@ class Report:
         names = (
             []
             if result.estimates
-            else list_chart_columns(result.rows, result.intervals, curve_names)
+            else list_chart_columns(result.rows, result.noise_intervals, curve_names)
         )
         for name in names:
-            arguments = result.rows, result.intervals, name in curve_names, result.noise_intervals
-            chart = build_chart(name, *arguments)
+            chart = build_chart(name, result.rows, result.noise_intervals, name in curve_names)
             yield " by ".join(filter(None, (chart.column, chart.x_name))), chart
 
     def _render_charts(self) -> list[Markup]:
@@ -194,6 +193,7 @@ class Report:
             "id": result.run.id,
             "rows": result.rows,
             "intervals": result.intervals,
+            "noise_intervals": result.noise_intervals,
         }
         answer |= {"estimates": result.estimates} if result.estimates else {}
         fields = {"title": self.title, "hospitals": self.hospitals, "methods": self.methods}

@@ -117,8 +117,8 @@ class Result(ResultTable):
     cutoff_notices says so in sentences. Both are empty if no limit can affect any patient.
     cutoff_notices also says if the request keeps SQL rules that a later release corrected.
 
-    noise_intervals cover only the noise. intervals also allow for what max_rows_per_patient has cut
-    off, and an end is infinite if a detected cut-off of another limit can pass it.
+    noise_intervals cover only the noise. intervals also allow for what max_rows_per_patient and
+    [bounds] have cut off. An end is infinite if a detected cut-off has no bound.
     """
 
     def __init__(
@@ -189,7 +189,7 @@ class Result(ResultTable):
 
     @functools.cached_property
     def loss_bounds(self) -> list[LossBound | None]:
-        """For each of cutoff_counts, the most that max_rows_per_patient can have cut off."""
+        """For each of cutoff_counts, the most that its limit can have cut off."""
         histogram = self.load_row_histogram() if self.load_row_histogram else None
         return list_loss_bounds(self._release, self.cutoff_counts, histogram)
 

@@ -14,9 +14,9 @@ from riverbend.protocol.documents import RequestDocument
 from riverbend.views.blocks import Block
 from riverbend.views.formatting import Table
 from riverbend.views.results import (
-    INTERVAL_NOTE,
     Caveats,
     append_constant_columns,
+    describe_intervals,
     format_result_csv,
     tabulate_estimates,
 )
@@ -82,6 +82,11 @@ class ResultTable(abc.ABC):
             list_loss_notices(self.cutoff_counts, bool(self.load_row_histogram)),
         )
 
+    @property
+    def interval_note(self) -> str:
+        """What the intervals of tabulate_rows cover."""
+        return describe_intervals(self.noise_intervals, self.intervals)
+
     @functools.cached_property
     def estimates(self) -> "list[Estimates]":
         """The curves of a request with [survival], or the rates of one with [rate]."""
@@ -118,7 +123,8 @@ class ResultTable(abc.ABC):
 
     def to_csv(self) -> str:
         """Return the rows as CSV, with each noise interval as NAME_low and NAME_high."""
-        return format_result_csv(self.columns, self.rows, self.intervals, self.caveats)
+        arguments = self.columns, self.rows, self.noise_intervals
+        return format_result_csv(*arguments, self.caveats, self.intervals)
 
     def plot(self, *columns: str) -> "Figure":
         """Draw the given noised columns, or all, with intervals. This needs the notebook extra."""
@@ -127,11 +133,14 @@ class ResultTable(abc.ABC):
         if self.estimates and not columns:
             return self.estimates[0].plot()
         title, curve_names = self.request.draft.title, list_survival_columns(self._release)
-        intervals = self.intervals, self.noise_intervals
-        return plot_result(title, self.rows, *intervals, self.caveats, columns, curve_names)
+        arguments = self.rows, self.noise_intervals, self.caveats
+        return plot_result(title, *arguments, columns, curve_names)
+
+    def tabulate_rows(self) -> Table:
+        """Return the rows with their noise intervals, and any other intervals without limits."""
+        return tabulate_estimates(self.columns, self.rows, self.noise_intervals, self.intervals)
 
     def list_blocks(self) -> list[Block]:
         """Return the report that a terminal or a notebook shows."""
-        table = tabulate_estimates(self.columns, self.rows, self.intervals)
-        blocks = [*list_estimate_blocks(self.estimates), table, INTERVAL_NOTE]
+        blocks = [*list_estimate_blocks(self.estimates), self.tabulate_rows(), self.interval_note]
         return [*(blocks if self.contributors else ()), *self.list_remarks()]

@@ -227,8 +227,9 @@ def _check_selection(statistic: Statistic, survival: Survival, snapshot: Snapsho
         for days in (column.minimum, column.maximum)
     }
     days = [
-        datetime.date(year, 6, 30)
+        datetime.date(year, month, 1)
         for year in range(max(min(years), 1990), min(max(years), 2040) + 1)
+        for month in (1, 4, 7, 10)
     ]
     if not days:
         return []

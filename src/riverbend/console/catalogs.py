@@ -9,7 +9,6 @@ from riverbend.console.pages import Notice, Page, get_download_headers
 from riverbend.console.requests import find_expired_ids
 from riverbend.system.errors import InvalidRequestError
 from riverbend.views.formatting import SHORT_ID_LENGTH
-from riverbend.views.results import tabulate_estimates
 
 routes = web.RouteTableDef()
 
@@ -70,5 +69,5 @@ async def query_catalog(request: web.Request) -> web.Response:
         datasets=datasets,
         failure=failure,
         result=result,
-        table=result and tabulate_estimates(result.columns, result.rows, result.intervals),
+        table=result and result.tabulate_rows(),
     )

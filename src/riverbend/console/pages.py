@@ -24,7 +24,7 @@ from riverbend.system.text import escape_for_terminal, format_count, quote_value
 from riverbend.views.formatting import Table, describe_list_omissions, format_amount
 from riverbend.views.markup import MAX_ROW_COUNT, escape_value, render_blocks, render_table
 from riverbend.views.requests import list_declarations, list_parameters
-from riverbend.views.results import INTERVAL_NAME, INTERVAL_NOTE, describe_exclusion
+from riverbend.views.results import INTERVAL_NAME, UNLIMITED_INTERVAL_NAME, describe_exclusion
 from riverbend.views.terms import describe_terms
 
 T = TypeVar("T")
@@ -126,7 +126,7 @@ class Console:
             user=client,
             navigation=self.navigation,
             interval_name=INTERVAL_NAME,
-            interval_note=INTERVAL_NOTE,
+            unlimited_interval_name=UNLIMITED_INTERVAL_NAME,
             get_utc_date=get_utc_date,
             outage=describe_outage(client.group),
         )

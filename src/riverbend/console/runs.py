@@ -37,7 +37,7 @@ from riverbend.protocol.hub_calls import FINAL_RUN_STATES
 from riverbend.system.errors import ConflictError, NotFoundError, RiverbendError, UnavailableError
 from riverbend.views.charts import build_chart, build_estimates_chart, list_chart_columns
 from riverbend.views.formatting import SHORT_ID_LENGTH, format_value
-from riverbend.views.results import describe_hidden_differences, tabulate_estimates
+from riverbend.views.results import describe_hidden_differences
 from riverbend.views.survival import list_survival_columns
 from riverbend.views.svg import render_chart
 
@@ -62,16 +62,16 @@ def _build_estimates_view(table: "Estimates") -> object:
 
 def _build_result_view(page: Page, result: Result) -> object:
     """Return the table and the chart of the column that the "chart" argument selects."""
-    rows, intervals = result.rows, result.intervals
+    rows, intervals = result.rows, result.noise_intervals
     view: dict[str, Any] = {"result": result, "chart": None}
-    view["table"] = tabulate_estimates(result.columns, rows, intervals)
+    view["table"] = result.tabulate_rows()
     curve_names = list_survival_columns(result.request.release)
     if result.estimates:
         view["estimates"] = list(map(_build_estimates_view, result.estimates))
     elif chart_columns := list_chart_columns(rows, intervals, curve_names):
         column = page.request.query.get("chart", "")
         column = column if column in chart_columns else chart_columns[0]
-        chart = build_chart(column, rows, intervals, column in curve_names, result.noise_intervals)
+        chart = build_chart(column, rows, intervals, column in curve_names)
         view |= {"chart": chart, "svg": render_chart(chart)}
         view["noise_note"] = describe_hidden_differences([item[column] for item in intervals])
         view |= {"column": column, "chart_columns": chart_columns}

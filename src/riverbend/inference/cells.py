@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Literal, NamedTuple, Protocol
 
+from riverbend.aggregator.cutoffs import CutoffCount
 from riverbend.aggregator.totals import Totals
 from riverbend.inference.estimates import Z_95
 from riverbend.inference.lineage import (
@@ -48,7 +49,9 @@ class NoisedTable(Protocol):
 
     columns: list[str]
     rows: list[dict[str, Any]]
+    intervals: list[dict[str, Any]]
     noise_intervals: list[dict[str, Any]]
+    cutoff_counts: list[CutoffCount]
 
     @property
     def release(self) -> ReleaseSpec: ...
@@ -124,7 +127,7 @@ def get_analysis(result: NoisedTable) -> Analysis | None:
 
 
 def list_notices(result: NoisedTable) -> list[str]:
-    """Return the exclusions and cut-offs of result, which no interval covers."""
+    """Return the exclusions and cut-offs of result."""
     return [*result.caveats.list_exclusions(), *result.caveats.cutoff_notices]
 
 

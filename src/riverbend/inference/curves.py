@@ -20,6 +20,9 @@ from riverbend.inference.intervals import (
 from riverbend.inference.life_tables import Counts
 from riverbend.inference.periods import Array
 
+# A risk set is early if a later one is over this many times as large.
+_MIN_RISK_SET_GROWTH = 2
+
 
 class Curve(NamedTuple):
     """The share of patients who have had an event by each time. NaN is hidden by noise."""
@@ -42,6 +45,7 @@ def estimate_incidence(events: Counts, competing_events: Counts | None, at_risk:
         curve = _estimate_aalen_johansen(events, competing_events.select_times(is_usable), at_risk)
     else:
         curve = _estimate_kaplan_meier(events, at_risk)
+    curve = _allow_for_early_risk_sets(curve, at_risk, competing_events is not None)
     indexes = np.cumsum(is_usable)
     estimates, lows, highs = (np.append(0.0, values)[indexes] for values in curve)
     has_later_time = np.flip(np.logical_or.accumulate(np.flip(is_usable)))
@@ -52,6 +56,25 @@ def estimate_incidence(events: Counts, competing_events: Counts | None, at_risk:
     return Curve(
         np.where(has_later_time, estimates, math.nan), lows, np.where(is_complete, highs, 1.0)
     )
+
+
+def _allow_for_early_risk_sets(curve: Curve, at_risk: Counts, has_competing_events: bool) -> Curve:
+    """Return curve with limits that allow for unobserved events in its smallest early risk set.
+
+    Under delayed entry, a time with few patients at risk and no event adds nothing to the sampling
+    variance, although its hazard can reach Wilson's limit for no events.
+    """
+    sizes, (estimates, lows, highs) = at_risk.values, curve
+    later_maxima = np.flip(np.maximum.accumulate(np.flip(sizes)))
+    is_early = sizes * _MIN_RISK_SET_GROWTH < later_maxima
+    if not is_early.any():
+        return curve
+    hazards = np.maximum.accumulate(is_early * Z_95**2 / (sizes + Z_95**2))
+    highs = estimates + np.hypot(highs - estimates, (1 - estimates) * hazards)
+    if has_competing_events:
+        lows = estimates - np.hypot(estimates - lows, estimates * hazards)
+        lows = np.flip(np.minimum.accumulate(np.flip(lows)))
+    return Curve(estimates, lows.clip(0), np.maximum.accumulate(highs).clip(None, 1))
 
 
 def _compute_secant_factors(at_risk: Counts) -> Array:

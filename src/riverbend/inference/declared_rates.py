@@ -1,9 +1,8 @@
-"""What widens the interval of a declared rate: events that cluster, and detected cut-offs."""
+"""Widens the interval of a declared rate for events that cluster in patients."""
 
 import functools
 import math
 from collections.abc import Callable, Sequence
-from typing import Any
 
 from riverbend.inference.cells import Cell, NoisedTable, get_analysis, sum_column
 from riverbend.inference.intervals import Interval
@@ -26,34 +25,9 @@ def bind_rate(
     result: NoisedTable, cells: Sequence[Cell], bound_rate: Callable[..., Interval]
 ) -> Callable[[float], Interval]:
     """Return the interval of the rate in cells as a function of z. bound_rate gives Poisson's."""
-    if not isinstance(rate := get_analysis(result), Rate):
+    if not isinstance(get_analysis(result), Rate):
         return bound_rate
-    bound_rate = functools.partial(bound_rate, dispersion=_estimate_dispersion(result, cells))
-    if not result.caveats.is_cutoff_detected:
-        return bound_rate
-    event_factor, year_factor = (
-        _bound_loss_factor(result, rate, cells, name) for name in (EVENTS, PERSON_YEARS)
-    )
-
-    def bound_uncut_rate(z: float) -> Interval:
-        estimate, low, high = bound_rate(z)
-        return Interval(estimate, low / year_factor, high * event_factor)
-
-    return bound_uncut_rate
-
-
-def _bound_loss_factor(result: Any, rate: Rate, cells: Sequence[Cell], name: str) -> float:
-    """Return the most by which cut-offs have divided the total `name`. They only lower it."""
-    keys = {tuple(cell.row[key] for key in rate.by) for cell in cells}
-    loss = sum(
-        wide[name][1] - narrow[name][1]
-        for row, wide, narrow in zip(
-            result.rows, result.intervals, result.noise_intervals, strict=True
-        )
-        if tuple(row[key] for key in rate.by) in keys
-    )
-    total = sum_column(cells, name).value
-    return 1.0 if loss <= 0 else 1 + loss / total if total > 0 else math.inf
+    return functools.partial(bound_rate, dispersion=_estimate_dispersion(result, cells))
 
 
 def _estimate_dispersion(result: NoisedTable, cells: Sequence[Cell]) -> float:

@@ -4,6 +4,7 @@ An argument such as `events` or `total` is the name of a column of the result. T
 each value of the keys in `by` and, with by_hospital, for each hospital and for all together.
 """
 
+import dataclasses
 import functools
 import math
 from collections.abc import Callable, Mapping, Sequence
@@ -25,11 +26,17 @@ from riverbend.inference.cells import (
 from riverbend.inference.declared_rates import bind_rate, list_product_columns
 from riverbend.inference.estimates import INTERVAL_NOTE, Z_95, Estimates
 from riverbend.inference.intervals import Interval
+from riverbend.inference.losses import ColumnLosses, QuotientKind
 from riverbend.inference.means import check_deviation, read_mean
 from riverbend.model.analyses import EVENTS, PERSON_YEARS, Rate
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import quote_value
 from riverbend.views.formatting import format_value
+
+_UNLIMITED_NOTICE = (
+    "low and high cover the value within the request's limits. low_without_limits and "
+    "high_without_limits are the ends of the interval without limits."
+)
 
 
 class Quantity(NamedTuple):
@@ -43,6 +50,8 @@ class Quantity(NamedTuple):
     inner_keys: Sequence[str] = ()
     other_columns: Sequence[str] = ()
     shares_patients: bool = False
+    # For a quotient of totals: the columns of its events and its total, and its kind.
+    quotient: tuple[str, str, QuotientKind] | None = None
 
     def read_groups(
         self, result: NoisedTable, by: Columns, by_hospital: bool
@@ -50,6 +59,33 @@ class Quantity(NamedTuple):
         """Return the keys and the groups for which it is estimated."""
         columns = self.counts, self.inner_keys, self.other_columns
         return read_groups(result, by, by_hospital, *columns, self.shares_patients)
+
+
+class _GroupIntervals:
+    """Gives each group's confidence interval, and the same without the request's limits."""
+
+    def __init__(self, result: NoisedTable, quantity: Quantity) -> None:
+        self._quantity = quantity
+        self._losses = ColumnLosses(result, quantity.quotient[:2] if quantity.quotient else ())
+
+    def bind_cells(self, cells: list[Cell]) -> list[Callable[[float], Interval]]:
+        """Return both as functions of z. After a detected cut-off, both are without limits."""
+        function = unlimited = self._quantity.bind(cells)
+        if quotient := self._quantity.quotient:
+            unlimited = self._losses.bound_quotient(cells, *quotient).widen_function(function)
+        return [unlimited if self._losses.is_detected else function, unlimited]
+
+
+def _add_unlimited_intervals(
+    result: NoisedTable, table: Estimates, unlimited_rows: Sequence[Mapping[str, float | None]]
+) -> Estimates:
+    """Return table with the ends of unlimited_rows, unless they all equal its own."""
+    pairs, ends = list(zip(table.rows, unlimited_rows, strict=True)), ("low", "high")
+    if all(row[end] == other[end] for row, other in pairs for end in ends):
+        return table
+    rows = [row | {f"{end}_without_limits": other[end] for end in ends} for row, other in pairs]
+    notices = [*table.notices, _UNLIMITED_NOTICE, *result.caveats.loss_notices]
+    return dataclasses.replace(table, rows=rows, notices=notices)
 
 
 def _bind_totals(
@@ -64,8 +100,9 @@ def _define_proportion(events: str, total: str, is_odds: bool = False) -> Quanti
         function = intervals.bound_odds if is_odds else intervals.bound_proportion
         return _bind_totals(function, events, total)(cells)
 
-    name = f"{'odds' if is_odds else 'proportion'} of {events}"
-    return Quantity(name, "Wilson score", (events, total), bind)
+    kind: QuotientKind = "odds" if is_odds else "proportion"
+    quotient = events, total, kind
+    return Quantity(f"{kind} of {events}", "Wilson score", (events, total), bind, quotient=quotient)
 
 
 def _name_rate_columns(
@@ -87,12 +124,16 @@ def _define_rate(result: NoisedTable, events: str, person_time: str) -> Quantity
         totals = sum_column(cells, events), sum_column(cells, person_time)
         return bind_rate(result, cells, functools.partial(intervals.bound_rate, *totals))
 
+    quantity = Quantity(
+        f"rate of {events}", "Poisson score", [events], bind, quotient=(events, person_time, "rate")
+    )
     if isinstance(rate := get_analysis(result), Rate):
         columns = [events, person_time, *list_product_columns(result)]
-        return Quantity(f"rate of {rate.events}", "robust score", (), bind, (), columns)
+        name = f"rate of {rate.events}"
+        return quantity._replace(name=name, method="robust score", counts=(), other_columns=columns)
     check_columns(result, "total", person_time)
     # A patient's person-time may be split among strata or exposures.
-    return Quantity(f"rate of {events}", "Poisson score", [events], bind, (), [person_time], True)
+    return quantity._replace(other_columns=[person_time], shares_patients=True)
 
 
 def _define_mean(result: NoisedTable, mean: str, deviation: str, total: str) -> Quantity:
@@ -112,10 +153,15 @@ def _estimate_quantity(
     if not 0 < per < math.inf:
         raise InvalidRequestError(f"per must be greater than 0, got {per}")
     keys, groups = quantity.read_groups(result, by, by_hospital)
-    rows = [values | quantity.bind(cells)(Z_95).to_row(per) for values, cells in groups]
+    group_intervals, rows, unlimited_rows = _GroupIntervals(result, quantity), [], []
+    for values, cells in groups:
+        function, unlimited = group_intervals.bind_cells(cells)
+        rows.append(values | function(Z_95).to_row(per))
+        unlimited_rows.append(unlimited(Z_95).to_row(per))
     name = quantity.name + f" per {per:,g}" * (per != 1)
     method = f"The {name} has a {quantity.method} interval. {INTERVAL_NOTE}"
-    return Estimates(name[0].upper() + name[1:], method, keys, rows, list_notices(result))
+    table = Estimates(name[0].upper() + name[1:], method, keys, rows, list_notices(result))
+    return _add_unlimited_intervals(result, table, unlimited_rows)
 
 
 def _compare_groups(
@@ -139,22 +185,27 @@ def _compare_groups(
         p_value = intervals.invert_interval(compute_interval, float(is_ratio))
         return compute_interval(Z_95).to_row() | {"p_value": p_value}
 
+    group_intervals, unlimited_rows = _GroupIntervals(result, quantity), []
     for values, cells in groups:
-        levels = {key: quantity.bind(part) for (key,), part in split_cells(cells, [group]).items()}
+        parts = split_cells(cells, [group])
+        levels = {key: group_intervals.bind_cells(part) for (key,), part in parts.items()}
         if reference not in levels or len(levels) < 2:
             raise InvalidRequestError(
                 f"{group} must have the reference {quote_value(reference)} and another value; "
                 f"it has {quote_value(list(levels))}"
             )
-        baseline = levels.pop(reference)
-        rows += [values | {group: key} | compare_levels(f, baseline) for key, f in levels.items()]
+        baseline, unlimited_baseline = levels.pop(reference)
+        for key, (function, unlimited) in levels.items():
+            rows.append(values | {group: key} | compare_levels(function, baseline))
+            unlimited_rows.append(combine(unlimited(Z_95), unlimited_baseline(Z_95)).to_row())
     title = f"{'Ratio' if is_ratio else 'Difference'} of the {quantity.name}"
     method = (
         f"The {quantity.name} was compared with that for {group} = {format_value(reference)}, by "
         f"recovering variance estimates from {quantity.method} intervals. {INTERVAL_NOTE}"
     )
     arguments = title, method, [*keys, group], rows, list_notices(result)
-    return Estimates(*arguments, style="ratio" if is_ratio else "linear")
+    table = Estimates(*arguments, style="ratio" if is_ratio else "linear")
+    return _add_unlimited_intervals(result, table, unlimited_rows)
 
 
 def estimate_proportion(

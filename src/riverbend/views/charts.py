@@ -77,18 +77,9 @@ def list_chart_columns(rows: Rows, intervals: Rows, curve_names: Sequence[str]) 
     return [name for name in names if any(_is_finite(row[name]) for row in rows)]
 
 
-def build_chart(
-    column: str,
-    rows: Rows,
-    intervals: Rows,
-    is_stepped: bool = False,
-    noise_intervals: Rows | None = None,
-) -> Chart:
-    """Return the chart of one of list_chart_columns. is_stepped is for a survival curve.
-
-    noise_intervals are intervals before a cut-off has opened them. They set the y range.
-    """
-    noise_width = _compute_median_width(column, noise_intervals or intervals)
+def build_chart(column: str, rows: Rows, intervals: Rows, is_stepped: bool = False) -> Chart:
+    """Return the chart of one of list_chart_columns. is_stepped is for a survival curve."""
+    noise_width = _compute_median_width(column, intervals)
     rows, intervals, notes = _drop_unordered_rows(column, rows, intervals)
     domains, key_rows = _find_keys(rows, intervals)
     x_name = max(domains, key=lambda n: (_is_ordered(domains[n]), len(domains[n])), default="")

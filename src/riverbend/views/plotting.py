@@ -51,7 +51,6 @@ def plot_result(
     title: str,
     rows: Rows,
     intervals: Rows,
-    noise_intervals: Rows,
     caveats: Caveats,
     columns: Sequence[str],
     curve_names: Sequence[str],
@@ -66,8 +65,7 @@ def plot_result(
                 f"cannot plot {quote_value(column)}; the noised columns are {', '.join(available)}"
             )
     charts = [
-        build_chart(name, rows, intervals, name in curve_names, noise_intervals)
-        for name in columns or available
+        build_chart(name, rows, intervals, name in curve_names) for name in columns or available
     ]
     heights = [0.6 + 2.8 * math.ceil(len(chart.panels) / _PANELS_PER_ROW) for chart in charts]
     notes = [*caveats.get_cells().values(), INTERVAL_NOTE]

@@ -21,6 +21,11 @@ INTERVAL_NOTE = (
     f"A {INTERVAL_NAME} covers the added privacy noise. It is not a confidence interval: it leaves "
     "out sampling error, so it cannot show that a difference is significant."
 )
+UNLIMITED_INTERVAL_NAME = "interval without limits"
+UNLIMITED_INTERVAL_NOTE = (
+    f"An {UNLIMITED_INTERVAL_NAME} also allows for what the request's limits, such as "
+    "max_rows_per_patient and [bounds], can have cut off. Less noise does not remove that."
+)
 # Counted after the leading zeros of the largest value.
 _MAX_DECIMAL_PLACES = 9
 # Pure noise leaves 95% of the intervals around one value.
@@ -76,7 +81,7 @@ class Caveats(NamedTuple):
     excluded: Mapping[str, str]
     cutoff_notices: Sequence[str] = ()
     is_cutoff_detected: bool = False
-    # What the result's own intervals assume of cut-off rows. An estimator's intervals do not.
+    # What the intervals without limits assume, and how to narrow them.
     loss_notices: Sequence[str] = ()
 
     def list_exclusions(self) -> list[str]:
@@ -119,9 +124,22 @@ def format_exclusions(excluded: Mapping[str, str]) -> str:
     return ", ".join(f"{name} ({reason})" for name, reason in excluded.items())
 
 
-def format_result_csv(columns: Sequence[str], rows: Rows, intervals: Rows, caveats: Caveats) -> str:
+def describe_intervals(noise_intervals: Rows, unlimited_intervals: Rows) -> str:
+    """Return the note below the table of tabulate_estimates."""
+    if noise_intervals == unlimited_intervals:
+        return INTERVAL_NOTE
+    return f"{INTERVAL_NOTE} {UNLIMITED_INTERVAL_NOTE}"
+
+
+def format_result_csv(
+    columns: Sequence[str],
+    rows: Rows,
+    noise_intervals: Rows,
+    caveats: Caveats,
+    unlimited_intervals: Rows = (),
+) -> str:
     """Return a result as CSV. Each row has the caveats, so no sort or filter removes them."""
-    table = tabulate_estimates(columns, rows, intervals, is_csv=True)
+    table = tabulate_estimates(columns, rows, noise_intervals, unlimited_intervals, is_csv=True)
     cells = {"interval_kind": f"{INTERVAL_NAME} (no sampling error)"} | caveats.get_cells()
     return format_csv(*append_constant_columns(table, cells))
 
@@ -135,10 +153,16 @@ def append_constant_columns(table: Table, cells: Mapping[str, str]) -> Table:
 
 
 def tabulate_estimates(
-    columns: Sequence[str], rows: Rows, intervals: Rows, *, is_csv: bool = False
+    columns: Sequence[str],
+    rows: Rows,
+    noise_intervals: Rows,
+    unlimited_intervals: Rows = (),
+    *,
+    is_csv: bool = False,
 ) -> Table:
     """Return a table with the 95% noise interval beside each noised value.
 
+    A column also gets its unlimited_intervals, if one of them differs from the noise interval.
     With is_csv, each end of an interval has its own column, and nothing is rounded.
     """
     cells_by_header: dict[str, Sequence[object]] = {}
@@ -148,16 +172,24 @@ def tabulate_estimates(
 
     for name in columns:
         values = cells_by_header[name] = [row[name] for row in rows]
-        if not any(name in row for row in intervals):
+        if not any(name in row for row in noise_intervals):
             continue
-        ranges = [row.get(name) or (None, None) for row in intervals]
+        ranges, unlimited_ranges = (
+            [row.get(name) or (None, None) for row in intervals]
+            for intervals in (noise_intervals, unlimited_intervals or noise_intervals)
+        )
+        kinds = [(INTERVAL_NAME, "", ranges)]
+        if unlimited_ranges != ranges:
+            kinds.append((UNLIMITED_INTERVAL_NAME, "_without_limits", unlimited_ranges))
         if is_csv:
-            add_column(f"{name}_low", [low for low, _ in ranges])
-            add_column(f"{name}_high", [high for _, high in ranges])
+            for _, suffix, items in kinds:
+                add_column(f"{name}_low{suffix}", [low for low, _ in items])
+                add_column(f"{name}_high{suffix}", [high for _, high in items])
             continue
         places = _choose_decimal_places(values, ranges)
         cells_by_header[name] = [_format_number(value, places) for value in values]
-        add_column(f"{name} {INTERVAL_NAME}", [_format_range(item, places) for item in ranges])
+        for kind, _, items in kinds:
+            add_column(f"{name} {kind}", [_format_range(item, places) for item in items])
     headers = list(cells_by_header)
     output_rows = [
         dict(zip(headers, cells, strict=True))

@@ -1,0 +1,81 @@
+"""How far a request's limits can have moved a quotient of two released totals."""
+
+import math
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, Literal, NamedTuple
+
+from riverbend.inference.cells import Cell, NoisedTable, get_analysis, sum_column
+from riverbend.inference.intervals import Interval
+from riverbend.model.analyses import PERSON_YEARS, Rate
+
+QuotientKind = Literal["rate", "proportion", "odds"]
+# No patient is observed for longer.
+_MAX_PATIENT_YEARS = 125
+
+
+class QuotientLoss(NamedTuple):
+    """The factors by which cut-offs can have lowered a quotient's numerator and denominator."""
+
+    numerator_factor: float
+    denominator_factor: float
+    max_quotient: float
+
+    def widen_function(self, function: Callable[[float], Interval]) -> Callable[[float], Interval]:
+        """Return the function from z to the interval without limits."""
+
+        def compute_interval(z: float) -> Interval:
+            estimate, low, high = function(z)
+            high = min(high * self.numerator_factor, self.max_quotient)
+            return Interval(estimate, low / self.denominator_factor, high)
+
+        return compute_interval
+
+
+class ColumnLosses:
+    """The most that cut-offs can have removed from the totals of a result, by their keys."""
+
+    def __init__(self, result: NoisedTable, names: Sequence[str]) -> None:
+        self._result = result
+        counts = [item for item in result.cutoff_counts if set(names).intersection(item.columns)]
+        self.is_detected = any(item.is_detected for item in counts)
+        self._keys = [item.name for item in result.release.columns if not item.is_noised]
+        self._losses: dict[tuple[tuple[Any, ...], str], float] = {}
+        if not counts:
+            return
+        rows = zip(result.rows, result.intervals, result.noise_intervals, strict=True)
+        for row, intervals, noise_intervals in rows:
+            for name in (name for name in names if intervals.get(name)):
+                key = self._get_key(row), name
+                loss = float(intervals[name][1] - noise_intervals[name][1])
+                self._losses[key] = max(self._losses.get(key, 0), loss)
+
+    def _get_key(self, row: Mapping[str, Any]) -> tuple[Any, ...]:
+        return tuple(row[key] for key in self._keys)
+
+    def _bound_loss(self, cells: Sequence[Cell], name: str) -> float:
+        loss = sum(self._losses.get((self._get_key(cell.row), name), 0) for cell in cells)
+        if name == PERSON_YEARS and isinstance(get_analysis(self._result), Rate):
+            origin = cells[0].origins[name]
+            component = origin.table.components[origin.measure.component_indexes[0]]
+            counts = [item.high for item in self._result.cutoff_counts if name in item.columns]
+            # A higher bound shows that the column has another unit.
+            if component.upper * 10.0**-component.scale <= _MAX_PATIENT_YEARS:
+                return min(loss, sum(counts) * _MAX_PATIENT_YEARS)
+        return loss
+
+    def bound_quotient(
+        self, cells: Sequence[Cell], events: str, total: str, kind: QuotientKind
+    ) -> QuotientLoss:
+        """Return the loss of the quotient of the columns events and total in cells."""
+        numerator, denominator = (sum_column(cells, name).value for name in (events, total))
+        if kind == "odds":
+            denominator -= numerator
+        return QuotientLoss(
+            _compute_factor(self._bound_loss(cells, events), numerator),
+            _compute_factor(self._bound_loss(cells, total), denominator),
+            1 if kind == "proportion" else math.inf,
+        )
+
+
+def _compute_factor(loss: float, total: float) -> float:
+    return 1.0 if loss <= 0 else 1 + loss / total if total > 0 else math.inf
