@@ -68,7 +68,10 @@ The machine was saturated: the interpreter's mean on `evaluation` was 12 to 13 m
 The tuning used statistics of all four sets, so none is held out any longer. A worker shares a pass only among the runs of one statistic so far.
 
 With the spin, compiled scans cost more than the interpreter. In Burst on 126 machines, a partial took 37 to 39 ms of CPU against 25 to 27, with equal answers and a similar p99.
-That run also had `scan_rounds`. Preparing its 20 statistics took up to 87 s on a node. Neither figure has been profiled.
+That run also had `scan_rounds`. Preparing its 20 statistics took up to 87 s on a node. Neither was profiled there.
+
+On 16 million rows in 2 segments, the 19 statistics of `validation` that a worker takes need a mean of 2.9 ms without the spin and 8.0 ms with it, each as the least of three scans.
+So **the spin is nearly two thirds of a compiled scan.** Compiling all 20 took 5 s, and building their three layouts took 7.6 s of CPU and 673 MiB. The layouts grow with the rows.
 
 | Statistics | Count | Compiled | Notes |
 |---|--:|--:|---|
