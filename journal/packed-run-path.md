@@ -23,7 +23,9 @@ Microseconds per run, in three alternating starts. Each row includes those above
 | Gateways pack deliveries and budgets; unfinished records wait for a checkpoint | 260, 311, 326 | 757, 843, 868 |
 | Shorter loops in admission control and the silence monitor | 243, 259, 427 | 797, 851, 945 |
 
-**The gain is 2.4 times with large batches and 1.4 with small ones. The target of 80 is missed.** The first and the last change are within the noise. The first is what
+A later series of three pairs gave 462, 527 and 551 for 0.5, and 245, 290 and 352 for the final code. Small gave 1,472 to 1,586, and 780 to 1,075.
+
+**The gain is 1.8 to 2.4 times with large batches, and about 1.5 with small ones. The target of 80 is missed.** The first and the last change are within the noise. The first is what
 lets gateways build closures, and it raised the bytes to eight gateways from 22 to 31 kB per run.
 
 An intermediate version passed each answer as one struct with six fields, which the replica copied into five lists. A profile showed no line above 9%, and about 15 µs for each
@@ -45,10 +47,15 @@ What remains of Large, by a sampling profile before the last row:
 
 ## On real processes
 
-`benchmarks.hub --preset thousand --runs 5000` ran once for each version, with two gateways per replica, and everything on four shared cores. The leader's thread took 0.96 ms per run before and 0.56 after,
-and each follower nearly as much. Latencies on that machine showed only its load.
+`benchmarks.hub --preset thousand --runs 5000` ran with two gateways per replica, and everything on four shared cores. At load averages of 80 to 100, the leader's thread took 0.96 and 1.05 ms per run
+before, and 0.56 and 0.58 after. Each follower took nearly as much. The machine's load matters as much as the code: 0.5 took 0.51 ms at a load of 20, and the new code 0.50 at 40. Three further starts, of both versions,
+did not end within 120 s at loads above 110.
 
-A profile of such a backlog had **24% of the thread in the silence monitor**. Reports took over 2 s, so many hospitals seemed silent. Their runs were scanned every 50 ms, and each report made the
+With `--preset burst`, seven gateways per replica, and a batch period that follows only the replica's thread, each version ran six bursts at a load of about 100. The leader's thread took 0.57 to 0.84 ms per run before, and 0.51 to 0.76 after.
+The p99 from an envelope to its verdict, without network delay, was 0.17 to 0.38 s, and then 0.14 to 0.24. An earlier series, before the two repairs below, showed no clear difference.
+Those latencies are mostly waits for a core, so the target of 0.08 s needs separate machines.
+
+A profile of Thousand's backlog had **24% of the thread in the silence monitor**. Reports took over 2 s, so many hospitals seemed silent. Their runs were scanned every 50 ms, and each report made the
 monitor announce every stalled run again. The interval now grows with the items scanned, and a report affects only its own runs.
 
 Exchanges of deadlines took 4% more, since every admission of a backlog looks late. Their cost grows with the open runs and the square of the machines, so by calculation it would fill the thread
