@@ -1,7 +1,7 @@
 """Runs all passes of the tests: `python -m tests.run [PYTEST_ARGUMENT...]`.
 
-On a large machine the first three passes run side by side. The tests that only compute then have
-the idle scheduling policy, so they fill the cores that the others leave, and delay none of them.
+On a large machine the timed tests run beside the others. The tests that only compute then have the
+idle scheduling policy, so they fill the cores that the timed ones leave, and delay none of them.
 """
 
 import os
@@ -34,17 +34,14 @@ def run_pass(name, worker_count, is_idle=False):
 def run_passes():
     if CORE_COUNT < MIN_CONCURRENT_CORE_COUNT:
         passes = [("computing", CORE_COUNT), ("processes", CORE_COUNT), ("timed", 0)]
-        exit_codes = [run_pass(*arguments) for arguments in passes]
+        exit_codes = {run_pass(*arguments) for arguments in passes}
     else:
         core_count = min(CORE_COUNT, 32)
-        passes = [
-            ("computing", core_count * 3 // 8, True),
-            ("processes", core_count // 2),
-            ("timed", core_count // 10),
-        ]
-        with ThreadPoolExecutor(len(passes)) as executor:
-            exit_codes = list(executor.map(lambda arguments: run_pass(*arguments), passes))
-    return {*exit_codes, run_pass("serial", 0)}
+        with ThreadPoolExecutor(1) as executor:
+            timed = executor.submit(run_pass, "timed", core_count // 8)
+            exit_codes = {run_pass("computing", core_count * 7 // 8, is_idle=True)}
+            exit_codes |= {run_pass("processes", core_count * 5 // 8), timed.result()}
+    return exit_codes | {run_pass("serial", 0)}
 
 
 if __name__ == "__main__":

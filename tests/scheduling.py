@@ -23,6 +23,7 @@ UNIT_SECONDS = 45
 # Unless their file mentions a cluster, these tests only compute.
 COMPUTING_DIRECTORIES = (
     "aggregator",
+    "cohorts",
     "data",
     "engine",
     "inference",
@@ -40,7 +41,8 @@ def list_pass_names(path):
     They follow from the file's text, so that no pass imports the files of the others.
     """
     text = path.read_text()
-    is_computing = path.parent.name in COMPUTING_DIRECTORIES and "cluster" not in text
+    directory_name = path.relative_to(DURATIONS_PATH.parent).parts[0]
+    is_computing = directory_name in COMPUTING_DIRECTORIES and "cluster" not in text
     names = [name for name in MARK_NAMES if f"mark.{name}" in text]
     return [*names, "computing" if is_computing else "processes"]
 
