@@ -17,7 +17,7 @@ from benchmarks.latency import compute_percentile, describe_durations
 from benchmarks.ledgers import reconcile_ledgers, renew_budgets
 from benchmarks.load import LoadGenerator, Outcome
 from benchmarks.machine import describe_cpu, sample_processes, subtract_samples
-from benchmarks.recording import record_machine
+from benchmarks.recording import is_traced, record_machine
 from benchmarks.workload import ALL_RESEARCHERS, CATEGORY_SHARES, COSTLY, PlannedRun
 from riverbend.client.models import Debit
 from riverbend.deploy.local.cluster import LocalCluster
@@ -88,7 +88,7 @@ def measure_burst(
     generator.prepare_runs([run for run in runs if shard.has_researcher(run.researcher)])
     fault = fault_plan and Fault(cluster, fault_plan, find_busiest_hospital(runs))
     before = sample_processes(cluster)
-    with record_machine(cluster):
+    with record_machine(cluster) if is_traced(cluster) else contextlib.nullcontext():
         ready_at = barrier.wait_for_shards() if barrier else time.time()
         if start_time and start_time < ready_at:
             raise TimeoutError(

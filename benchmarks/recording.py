@@ -109,10 +109,7 @@ def _read_process_counters(process_id: int, node: str, is_replica: bool) -> dict
 
 @contextlib.contextmanager
 def record_machine(cluster: LocalCluster) -> Iterator[None]:
-    """Sample this machine during the block, if the cluster's nodes trace their steps."""
-    if not is_traced(cluster):
-        yield
-        return
+    """Sample this machine during the block."""
     processes, groups = sample_processes(cluster), cluster.settings.get_node_groups()
     round_trip_seconds, clock_offset_seconds = asyncio.run(_probe_hub_clock(cluster))
     recording = MachineRecording(

@@ -3,11 +3,12 @@
 1. provision, on any machine. Then copy DIRECTORY to every machine.
 2. generate, and then start, on each node's machine.
 3. publish, on one machine of each hospital.
-4. load, on the researchers' machine. It first integrates the requests, as setup does.
+4. setup, on the researchers' machine, and then wait, on each node's machine.
+5. load, on the researchers' machine. It first integrates the requests, as setup does.
    For bursts with faults, run faults on every node's machine meanwhile, with the same --start-at.
-   After provision --trace, run sample on every node's machine meanwhile.
-5. check, on one machine of each hospital. usage may be called there at any time.
-6. benchmarks.phases, on a directory with a copy of each machine's bursts/ and trace/.
+   Run sample on every machine meanwhile.
+6. check, on one machine of each hospital. usage may be called there at any time.
+7. benchmarks.phases, on a directory with a copy of each machine's bursts/ and trace/.
 
 setup and load need only cluster.json, profiles/, keys/ and the CA certificate.
 """
@@ -15,6 +16,7 @@ setup and load need only cluster.json, profiles/, keys/ and the CA certificate.
 import argparse
 import asyncio
 import math
+import signal
 import sys
 import time
 from collections.abc import Sequence
@@ -31,6 +33,7 @@ from benchmarks.deployment import (
     generate_snapshots,
     get_row_counts,
     install_snapshots,
+    wait_until_prepared,
 )
 from benchmarks.faults import FAULT_KINDS, Fault, plan_fault
 from benchmarks.machine import (
@@ -41,7 +44,7 @@ from benchmarks.machine import (
     subtract_samples,
 )
 from benchmarks.measurement import print_result, summarize_bursts
-from benchmarks.recording import enable_tracing, is_traced, record_machine
+from benchmarks.recording import enable_tracing, record_machine
 from benchmarks.series import run_bursts
 from benchmarks.values import check_values
 from riverbend.client.models import Debit
@@ -93,6 +96,7 @@ def provision_cluster(arguments: argparse.Namespace) -> int:
 
     def edit_config(config: NodeConfig) -> NodeConfig:
         config = enable_tracing(config) if arguments.trace else config
+        config = options.apply_switches(config, arguments)
         if not arguments.max_workers or config.group == HUB_GROUP:
             return config
         count = min(arguments.max_workers, math.ceil(row_counts[config.group] / _ROWS_PER_WORKER))
@@ -127,6 +131,12 @@ def start_nodes(arguments: argparse.Namespace) -> int:
     return 0
 
 
+def stop_nodes(arguments: argparse.Namespace) -> int:
+    """Kill this machine's nodes, and keep their data."""
+    LocalCluster(arguments.directory).stop_cluster(force=True)
+    return 0
+
+
 def publish_data(arguments: argparse.Namespace) -> int:
     """Publish the datasets of the nodes' hospitals, and wait until the hub lists all datasets."""
     cluster = LocalCluster(arguments.directory)
@@ -142,6 +152,12 @@ def set_up_requests(arguments: argparse.Namespace) -> int:
     approval = approve_examples(cluster, arguments.statistics, arguments.request_directory)
     for statistic in asyncio.run(approval):
         print(statistic.name, statistic.request_id)
+    return 0
+
+
+def wait_for_preparation(arguments: argparse.Namespace) -> int:
+    """Wait until this machine's nodes have planned the requests and loaded their arrays."""
+    wait_until_prepared(LocalCluster(arguments.directory))
     return 0
 
 
@@ -197,12 +213,10 @@ def check_ledgers(arguments: argparse.Namespace) -> int:
 
 
 def sample_machine(arguments: argparse.Namespace) -> int:
-    """Record this machine's counters for benchmarks.phases, in a cluster with --trace."""
-    cluster = LocalCluster(arguments.directory)
-    if not is_traced(cluster):
-        sys.exit(f"the cluster in {cluster.directory} was provisioned without --trace")
-    with record_machine(cluster):
-        time.sleep(arguments.duration)
+    """Record this machine's counters for benchmarks.phases, until SIGTERM or for --duration."""
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    with record_machine(LocalCluster(arguments.directory)):
+        signal.sigtimedwait([signal.SIGTERM], arguments.duration)
     return 0
 
 
@@ -228,8 +242,10 @@ def _build_parser() -> argparse.ArgumentParser:
         "provision": provision_cluster,
         "generate": generate_data,
         "start": start_nodes,
+        "stop": stop_nodes,
         "publish": publish_data,
         "setup": set_up_requests,
+        "wait": wait_for_preparation,
         "load": submit_load,
         "faults": inject_faults,
         "check": check_ledgers,
@@ -257,6 +273,7 @@ def _build_parser() -> argparse.ArgumentParser:
     commands["provision"].add_argument(
         "--trace", action="store_true", help="have the nodes record steps for benchmarks.phases"
     )
+    options.add_switch_options(commands["provision"])
     commands["provision"].add_argument("--first-port", type=int, default=7400, help="of each host")
     commands["provision"].add_argument(
         "--max-workers",
@@ -275,7 +292,7 @@ def _build_parser() -> argparse.ArgumentParser:
     add_fault_option("--start-at", type=float, nargs="+", required=True, metavar="UNIX_TIME")
     add_fault_option("--fault-at", type=float, default=0.5, help="seconds into the burst")
     add_fault_option("--restore-at", type=float, default=4.0, help="when a killed leader restarts")
-    commands["sample"].add_argument("--duration", type=float, required=True, help="seconds")
+    commands["sample"].add_argument("--duration", type=float, default=600.0, help="seconds")
     options.add_sample_option(commands["check"])
     commands["check"].add_argument("--last", type=options.parse_count, help="debits; default: all")
     return parser
