@@ -1,7 +1,8 @@
 """Print where the time of each recorded burst went. See docs/performance.md.
 
 DIRECTORY is the output of `benchmarks.burst --trace`, a cluster's directory, or has a subdirectory
-per machine with that machine's trace/ and bursts/. Without traces, only the waits are printed.
+per machine with that machine's trace/ and bursts/. Without steps, only the waits and the
+stolen time are printed.
 """
 
 import argparse
@@ -10,7 +11,7 @@ import itertools
 import math
 import statistics
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 from benchmarks.latency import compute_percentile, describe_durations
@@ -87,7 +88,7 @@ class BurstTable:
             *self._describe_runs(),
             f"up to the 90%, at {self._end_time - self._start_time:.2f} s:",
             *self._describe_machines(),
-            f"  workers: {_describe_shares(self._sum_worker_seconds())}",
+            f"  workers: {_describe_shares(self._sum_worker_seconds(self._partials, self._end_time))}",
             f"  partials wait in: {self._describe_waits()}",
             self._describe_costs(),
             *self._describe_last_hospitals(),
@@ -183,17 +184,14 @@ class BurstTable:
                 f"disk busy {disk / len(recordings) / seconds:.0%}"
             )
 
-    def _sum_worker_seconds(self) -> dict[str, float]:
-        """Return the workers' time up to the 90%. A job that passes it counts in proportion."""
+    def _sum_worker_seconds(self, hospitals: Iterable[str], end_time: float) -> dict[str, float]:
+        """Return the workers' time up to end_time. A job that passes it counts in proportion."""
         totals = dict.fromkeys(("scans", "off core in scans", "messages", "padding", "free"), 0.0)
-        for hospital in self._partials:
+        for hospital in hospitals:
             # The leader records the hospital's workers with a job, and a node its own with a round.
             worker_counts: dict[str, float] = {}
             for job in self._trace.jobs[hospital]:
-                if (
-                    len(job.times) < 3
-                    or not self._start_time <= job.times["started"] < self._end_time
-                ):
+                if len(job.times) < 3 or not self._start_time <= job.times["started"] < end_time:
                     continue
                 started, scanned, freed = (job.times[s] for s in ("started", "scanned", "freed"))
                 count = job.measurements.get("held_worker_count", 1)
@@ -201,9 +199,7 @@ class BurstTable:
                     job.measurements[n] for n in ("cpu_seconds", "scan_seconds")
                 )
                 parts = cpu_seconds, seconds - cpu_seconds, (scanned - started) * count - seconds
-                share = (
-                    1 if freed <= self._end_time else (self._end_time - started) / (freed - started)
-                )
+                share = 1 if freed <= end_time else (end_time - started) / (freed - started)
                 for name, value in zip(
                     totals,
                     (*parts, (freed - scanned) * count, (started - freed) * count),
@@ -215,7 +211,7 @@ class BurstTable:
                     worker_counts[""] = count
                 else:
                     worker_counts[job.node] = job.measurements["node_worker_count"]
-            totals["free"] += sum(worker_counts.values()) * (self._end_time - self._start_time)
+            totals["free"] += sum(worker_counts.values()) * (end_time - self._start_time)
         return totals
 
     def _describe_waits(self) -> str:
@@ -273,6 +269,23 @@ class BurstTable:
                 f"{len(leaders)} leader {busy:.0%} busy {runnable:.0%} runnable, "
                 f"{name} {interval[1] - interval[0]:.2f} s"
             )
+            yield f"    workers: {_describe_shares(self._sum_worker_seconds([hospital], end_time))}"
+
+
+def _describe_stolen_time(trace: Trace, outcomes: Sequence[Outcome]) -> str:
+    """Return the share of CPU time that the machines' hosts withheld during a burst."""
+    start_time = min(item.submitted_at for item in outcomes)
+    end_time = max(item.submitted_at + item.latency_seconds for item in outcomes)
+    shares = []
+    for machine in trace.machines:
+        recording = machine.get_recording(end_time)
+        seconds = measure_increase(recording, "stolen", start_time, end_time)
+        share = seconds / recording.core_count / (end_time - start_time)
+        shares.append((share, min(recording.node_groups, default="a client")))
+    return (
+        f"stolen: {statistics.median(share for share, _ in shares):.0%} of the median machine, "
+        f"and at most {max(shares)[0]:.0%}, at {max(shares)[1]}"
+    )
 
 
 def print_tables(directory: Path, omitted_statistics: Sequence[str] = ()) -> None:
@@ -287,6 +300,10 @@ def print_tables(directory: Path, omitted_statistics: Sequence[str] = ()) -> Non
             if item.run.is_ordinary and item.run.statistic not in omitted_statistics
         ]
         print(f"burst {number}: {len(waits)} runs, {describe_durations(waits)}")
+        if 0 < len(complete_waits := list(filter(math.isfinite, waits))) < len(waits):
+            print(f"{len(complete_waits)} complete runs, {describe_durations(complete_waits)}")
+        if trace.machines:
+            print(_describe_stolen_time(trace, outcomes))
         for line in BurstTable(trace, outcomes).list_lines():
             print(line)
 

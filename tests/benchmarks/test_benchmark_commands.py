@@ -54,6 +54,7 @@ def directory(tmp_path_factory):
         cluster.wait_until_ready()
         run_benchmark(f"steps publish {directory} hospital-01-1 hospital-02-1")
         run_benchmark(f"steps setup {directory} --statistics count_code_list")
+        assert "for planning and loading" in run_benchmark(f"steps wait {directory}")
         assert "10 complete" in run_benchmark(f"steps load {directory} {TRAFFIC}")
         yield directory
     finally:

@@ -60,7 +60,8 @@ def list_hospital_steps(window_seconds):
 
 @pytest.fixture
 def lines(tmp_path, capsys):
-    write_machine(tmp_path, "hub-1", 0, [(0.06, "received", {}), (1.95, "closed", {})], {})
+    hub_steps = [(0.06, "received", {}), (1.95, "closed", {})]
+    write_machine(tmp_path, "hub-1", 0, hub_steps, {"stolen": 5})
     write_machine(tmp_path, "fast-1", 40, list_hospital_steps(0), {"busy": 2, "fast-1/children": 2})
     counters = {"busy": 6, "slow-1/replica": 6, "slow-1/thread": 5, "disk": 4, "sent": 1e7}
     write_machine(tmp_path, "slow-1", -7, list_hospital_steps(1), counters)
@@ -78,6 +79,8 @@ def lines(tmp_path, capsys):
     "expected",
     [
         "burst 1: 1 runs, p50 2.000 s",
+        "stolen: 0% of the median machine, and at most 25%, at hub-1",
+        "workers: scans 10%, off core in scans 10%, padding 30%, free 50%",
         "limit 0.162 s: 5 round trips of 30.0 ms, 4 syncs of 2.0 ms",
         "pulled 0.10 0.10 0.10",
         "accepted 1.00 2.00 2.00",
