@@ -57,6 +57,8 @@ def directory(tmp_path_factory):
         assert "for planning and loading" in run_benchmark(f"steps wait {directory}")
         assert "10 complete" in run_benchmark(f"steps load {directory} {TRAFFIC}")
         yield directory
+        run_benchmark(f"steps stop {directory}")
+        assert not any(map(cluster.get_pid, names))
     finally:
         cluster.stop_cluster(force=True)
 
@@ -119,6 +121,13 @@ def test_shared_hosts_get_workers_by_row_count(tmp_path):
     cluster = LocalCluster(tmp_path)
     counts = [cluster.load_node_config(name).worker_count for name in cluster.get_node_names()]
     assert sorted(counts) == [0, 0, 0, 7, 7, 7, 8, 8, 8]
+
+
+def test_provision_sets_the_given_switches(tmp_path):
+    options = "--rows 100 --hospitals 1 --researchers 1 --hosts a b c d --compiled-scans"
+    assert steps.main(f"provision {tmp_path} {options} --no-scan-rounds".split()) == 0
+    config = LocalCluster(tmp_path).load_node_config("hospital-01-1")
+    assert (config.compiled_scans, config.scan_rounds) == (True, False)
 
 
 def test_comparison_script_replaces_examples_and_adds_frequent_patients(tmp_path):
