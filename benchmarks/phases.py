@@ -82,13 +82,14 @@ class BurstTable:
         """Return the table, which is empty unless steps and machines were recorded."""
         if not (self._finish_times and self._trace.client_machines):
             return []
+        worker_seconds = self._sum_worker_seconds(self._partials, self._end_time)
         return [
             self._describe_limit(),
             *self._describe_phases(),
             *self._describe_runs(),
             f"up to the 90%, at {self._end_time - self._start_time:.2f} s:",
             *self._describe_machines(),
-            f"  workers: {_describe_shares(self._sum_worker_seconds(self._partials, self._end_time))}",
+            f"  workers: {_describe_shares(worker_seconds)}",
             f"  partials wait in: {self._describe_waits()}",
             self._describe_costs(),
             *self._describe_last_hospitals(),
