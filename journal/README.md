@@ -178,6 +178,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 
 ## Reviews and checks
 
+- [The time of CI](ci-time.md)
 - [A review of appended blobs](appended-blobs-review.md)
 - [Design review before 0.2](design-review-of-0.2.md)
 - [Design review of the engine](design-review-of-the-engine.md)

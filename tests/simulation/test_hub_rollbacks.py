@@ -3,7 +3,12 @@
 import pytest
 
 from riverbend import NotFoundError
-from tests.simulation.network_scenario import mark_known_issue, open_scenario, require_outcome
+from tests.simulation.network_scenario import (
+    OWNER,
+    mark_known_issue,
+    open_scenario,
+    require_outcome,
+)
 
 _STALE_READ = mark_known_issue("without a hospital, a rollback looks like a power loss")
 
@@ -34,3 +39,31 @@ def test_a_read_after_a_rollback_finds_a_later_result(pause_seconds, has_own_cop
                 simulation.schedule(pause_seconds, replica.resume)
         deployment.restore_backup("hub", backup, is_marked=False)
         require_outcome(scenario.run_task(read_run_state()), "complete")
+
+
+@mark_known_issue("the hub cannot tell which of its two epochs a proof concerns")
+def test_a_rollback_to_just_after_a_power_loss_stops_no_intact_hospital():
+    with open_scenario(1) as scenario:
+        deployment, simulation = scenario.deployment, scenario.simulation
+        assert len(deployment.owners) == 3
+        scenario.checker.is_hub_healthy = False
+        for owner in deployment.owners[1:]:
+            for replica in scenario.list_replicas(owner):
+                replica.pause()
+        replicas = [*scenario.list_replicas("hub"), *scenario.list_replicas(OWNER)]
+        for replica in replicas:
+            replica.lose_power()
+        for replica in replicas:
+            replica.start()
+        simulation.run_for(15)
+        assert not scenario.get_budget().needs_confirmation
+        image = deployment.create_backup("hub")
+        # A third hospital stays absent, and so could still prove a loss at the power failure.
+        for replica in scenario.list_replicas(deployment.owners[1]):
+            replica.resume()
+        scenario.run_task(
+            scenario.workload.set_policy(deployment.owners[1], {"escrow_allowance": 1})
+        )
+        deployment.restore_backup("hub", image, is_marked=False)
+        simulation.run_for(15)
+        require_outcome(scenario.get_budget().needs_confirmation, False)
