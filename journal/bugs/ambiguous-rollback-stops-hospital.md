@@ -9,5 +9,6 @@ It makes the first hospital append a `LossEntry`. That errs toward the budget, a
 A hospital that has synced since the first epoch proves nothing about it. So the fix is for each hospital to store the hub's generation of its last sync, and to send it with its proof.
 That changes the sync and both state machines, and is not built.
 
-Until then the simulator's checker excuses this one stop: the hospital synced after faults of both groups without declaring a loss, the network has not fully synced since, and the hub has lost history since.
+Until then the simulator's checker excuses this one stop: the hospital synced after faults of both groups without declaring a loss, the network has not fully synced since, and the hub has returned to images since.
+By reading, the hospital also stops if that return comes after the network has fully synced. The checker does not excuse that, so a random history can still show it.
 A scripted history shows the bug, and is expected to fail.

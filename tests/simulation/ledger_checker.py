@@ -143,7 +143,8 @@ class LedgerChecker:
         origin = generation.to_bytes(8)
         for owner, excuses in self.excuses.items():
             if origin in roster.get(owner, ()):
-                excuses.observe_proof(origin, self.get_fault_counts(owner))
+                is_rollback = self._losses.get_unsynced_hub_loss(owner) == "rollback"
+                excuses.observe_proof(origin, self.get_fault_counts(owner), is_rollback)
 
     def observe_proof_of_rollback(self):
         """A hospital has shown the hub that its last epoch was no mere power loss."""

@@ -62,6 +62,10 @@ class LossHistory:
         """Return a number that changes whenever either copy of owner's ledger loses history."""
         return self._ledger_loss_counts[owner]
 
+    def get_unsynced_hub_loss(self, owner):
+        """Return the kind of the hub's latest loss since owner last synced, or None."""
+        return self._unsynced_losses[owner].get(HUB_GROUP)
+
     def is_hub_copy_stale(self, owner):
         return HUB_GROUP in self._unsynced_losses[owner]
 
