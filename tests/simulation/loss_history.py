@@ -15,6 +15,7 @@ class LossHistory:
     def __init__(self, simulation, owners):
         # By group name.
         self.counts, self.erased_groups = collections.Counter(), set()
+        self.latest_kinds = {}
         # Called with an owner, and with whether some disk shows its double loss.
         self.on_double_loss = lambda owner, is_detectable: None
         # The owners of which the hub has only receipts of an earlier release.
@@ -30,6 +31,7 @@ class LossHistory:
     def observe_loss(self, group, kind, owners=None):
         """owners limits a loss of the hub to some ledgers."""
         self.counts[group] += 1
+        self.latest_kinds[group] = kind
         if kind == "erasure":
             self.erased_groups.add(group)
         for holders in self._partial_holders.values():
@@ -61,10 +63,6 @@ class LossHistory:
     def count_losses(self, owner):
         """Return a number that changes whenever either copy of owner's ledger loses history."""
         return self._ledger_loss_counts[owner]
-
-    def get_unsynced_hub_loss(self, owner):
-        """Return the kind of the hub's latest loss since owner last synced, or None."""
-        return self._unsynced_losses[owner].get(HUB_GROUP)
 
     def is_hub_copy_stale(self, owner):
         return HUB_GROUP in self._unsynced_losses[owner]
