@@ -106,7 +106,12 @@ def test_a_lost_process_fails_the_load_without_withdrawing_the_snapshot(tmp_path
     assert (damaged_ids, arrays.nominal_bytes) == ([], 0)
 
 
-def test_padding_of_a_load_follows_from_its_groups(tmp_path, skip_padding):
+def test_padding_of_a_load_follows_from_its_groups_and_size_class(
+    tmp_path, skip_padding, monkeypatch
+):
     replica = Replica(tmp_path)
     asyncio.run(replica.load_part(replica.create_cache(2**40), AGE_TILES, 0, 4))
-    assert skip_padding == [cache.count_load_bytes(AGE_TILES.values())]
+    monkeypatch.setattr(cache, "is_small_snapshot", lambda _: False)
+    asyncio.run(replica.load_part(replica.create_cache(2**40), AGE_TILES, 0, 4))
+    byte_count = cache.count_load_bytes(AGE_TILES.values())
+    assert skip_padding == [byte_count * 2**20 // 8_000_000, byte_count]

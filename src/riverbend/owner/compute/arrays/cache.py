@@ -29,8 +29,9 @@ from riverbend.storage.array_groups import (
     count_nominal_bytes,
     list_part_segments,
 )
-from riverbend.storage.format import SnapshotError
+from riverbend.storage.format import SEGMENT_ROW_COUNT, SnapshotError
 from riverbend.storage.sealed_chunks import SealedChunk, close_unused_chunks
+from riverbend.storage.thresholds import SMALL_ROW_COUNT, is_small_snapshot
 from riverbend.storage.tiles.groups import list_chunk_groups
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.cores import count_cores
@@ -353,6 +354,9 @@ class ArrayCache:
 
         start_time = time.monotonic()
         try:
+            byte_count = count_load_bytes(groups)
+            if tile_groups and is_small_snapshot(self._snapshots.get_manifest(snapshot_id)):
+                byte_count = byte_count * SMALL_ROW_COUNT // SEGMENT_ROW_COUNT
             chunks, cpu_seconds = await call_in_daemon_thread(read_chunks)
         except Exception as cause:
             error = self._report_failure(snapshot_id, cause)
@@ -362,7 +366,7 @@ class ArrayCache:
                     self._evict_chunk(key)
             return
         seconds = cpu_seconds if self._shares_cores else time.monotonic() - start_time
-        end_time = start_time + self._padding.pad_duration(count_load_bytes(groups), seconds)
+        end_time = start_time + self._padding.pad_duration(byte_count, seconds)
         await asyncio.sleep(end_time - time.monotonic())
         for (key, (load, _)), chunk in zip(entries.items(), chunks, strict=True):
             self.real_bytes += chunk.size * self.is_cached(key, load)
