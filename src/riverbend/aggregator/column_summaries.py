@@ -77,10 +77,11 @@ class ColumnSummaries:
         indexes = self._get_origin_indexes(column, table)
         indexes = np.full((table.row_count, 1), math.nan) if indexes is None else indexes
         indexes, shares = np.nan_to_num(indexes, nan=-1), table.row_shares
-        for index in np.unique(indexes):
+        # The first call of np.unique imports numpy.ma, which takes longer than most results.
+        for index in sorted(set(indexes.ravel().tolist())):
             origin = column if index < 0 else self._origins[int(index)]
-            for share in np.unique(shares[indexes == index]):
-                yield np.flatnonzero((indexes == index) & (shares == share)), origin, float(share)
+            for share in sorted(set(shares[indexes == index].tolist())):
+                yield np.flatnonzero((indexes == index) & (shares == share)), origin, share
 
     def summarize_column(self, column: Column, table: Table, order: Indexes) -> ResultColumn:
         """Return the estimates of column in order and, if they depend on noise, their intervals."""

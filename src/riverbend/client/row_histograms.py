@@ -5,7 +5,7 @@ import contextlib
 import datetime
 import functools
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from decimal import Decimal
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -23,7 +23,7 @@ from riverbend.model.schema import Schema
 from riverbend.privacy.sensitivity import compute_noise_scales
 from riverbend.protocol.catalogs import CatalogDocument, CatalogRow, ListCatalogs
 from riverbend.protocol.closures import DELIVERED
-from riverbend.protocol.documents import RunDocument, get_owner
+from riverbend.protocol.documents import RequestDocument, get_owner
 from riverbend.protocol.encoding import decode
 from riverbend.protocol.hub_calls import RunStatus
 from riverbend.system.errors import InvalidRequestError, RiverbendError
@@ -116,14 +116,10 @@ class RowHistogramClient(CatalogClient):
         limit, advice = row_limits.advise_row_limit(check.release, histogram)
         return replace(check, advised_max_rows=limit, row_limit_advice=advice)
 
-    async def _complete_run(
-        self, run: RunDocument, parameters: Mapping[str, object]
-    ) -> RunDocument:
+    def _prepare_result(self, request: RequestDocument) -> None:
         """Look for histograms while the run executes, so that its result does not wait for them."""
-        run = await super()._complete_run(run, parameters)
-        if row_limits.can_cut_off_rows((await self.get_request_document(run.request_id)).release):
+        if row_limits.can_cut_off_rows(request.release):
             self._start_lookup()
-        return run
 
     async def _build_result(self, run_id: str, status: RunStatus) -> Result:
         lookup = self._lookup if run_id in self._own_run_ids else None

@@ -32,7 +32,13 @@ from riverbend.model.relations import Join, walk_relation
 from riverbend.protocol import hub_calls
 from riverbend.protocol.calls import Call
 from riverbend.protocol.closures import DELIVERED, RunRecord, decode_closure
-from riverbend.protocol.documents import RunDocument, compute_run_id, extract_signed_part, get_owner
+from riverbend.protocol.documents import (
+    RequestDocument,
+    RunDocument,
+    compute_run_id,
+    extract_signed_part,
+    get_owner,
+)
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES, GetRunStatus, RunStatus
 from riverbend.system.configuration import HUB_GROUP
@@ -311,6 +317,10 @@ class RunReader(BaseClient):
     ) -> tuple[RunStatus, float]:
         """Return a status with its partials, and the duration of the call that gave it."""
         started_at = time.monotonic()
+        if signed := self._own_runs.get(run_id):
+            request_id = decode(signed.payload, RunDocument).request_id
+            if request := self._requests.find_value(request_id):
+                self._prepare_result(request[1].request)
         while True:
             called_at = time.monotonic()
             waited_seconds = called_at - started_at
@@ -330,6 +340,9 @@ class RunReader(BaseClient):
             if status.state == "interrupted":
                 status = await self._resume_own_run(run_id)
             on_progress(read_run(run_id, status))
+
+    def _prepare_result(self, request: RequestDocument) -> None:
+        """Start the calls that the result of an own, awaited run of request will need."""
 
     async def _resume_own_run(self, run_id: str) -> RunStatus:
         """Reading never spends, so only the client that asked for a run continues it unasked."""
