@@ -22,9 +22,9 @@ from numpy.typing import NDArray
 
 from benchmarks.compiled_scans import Case, add_common_options, load_cases
 from benchmarks.engine import Timer, draw_parameters
-from riverbend.engine.compiled.executor import BoundRun, scan_morsels
 from riverbend.engine.compiled.indexes import list_filtered_scans
 from riverbend.engine.compiled.morsels import Morsel
+from riverbend.engine.compiled.passes import BoundRun, scan_morsels
 from riverbend.engine.synthetic import create_synthetic_snapshot
 from riverbend.model.schema import load_schema
 from riverbend.query.builders import make_and

@@ -25,14 +25,10 @@ import numpy as np
 from benchmarks.engine import Timer, draw_parameters
 from benchmarks.machine import describe_hardware
 from riverbend.engine import _kernels as kernels
-from riverbend.engine.compiled.executor import (
-    BoundRun,
-    CompiledStatistic,
-    compile_plan,
-    scan_morsels,
-)
+from riverbend.engine.compiled.executor import CompiledStatistic, compile_plan
 from riverbend.engine.compiled.ir.function import UnsupportedPlanError
 from riverbend.engine.compiled.morsels import list_morsels
+from riverbend.engine.compiled.passes import BoundRun, scan_morsels
 from riverbend.engine.compiled.toolchain import list_instruction_sets
 from riverbend.engine.executor import PreparedStatistic, prepare_statistic
 from riverbend.engine.synthetic import create_synthetic_snapshot

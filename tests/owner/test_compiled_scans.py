@@ -19,7 +19,7 @@ from pathlib import Path
 
 if any("compute.worker" in item for item in sys.orig_argv):
     from riverbend.engine import executor as interpreter
-    from riverbend.engine.compiled import executor, object_files
+    from riverbend.engine.compiled import object_files, passes
     from riverbend.owner.compute import compiled_plans
 
     def log_calls(owner, name, label):
@@ -35,7 +35,7 @@ if any("compute.worker" in item for item in sys.orig_argv):
     def replace_compiler(code):
         object_files.COMPILER_COMMAND = sys.executable, "-S", "-c", code
 
-    log_calls(executor.CompiledStatistic, "execute_batch", "compiled")
+    log_calls(passes.BoundBatch, "read_values", "compiled")
     log_calls(interpreter.PreparedStatistic, "execute_batch", "interpreted")
     log_calls(object_files, "compile_in_child", "compilation")
     # A saturated test machine may not start the compiler within the usual timeout.
@@ -49,7 +49,7 @@ FAULTS = {
     # As if the only replica that could compile the plan had failed after planning it.
     "missing after planning": """find_plan = compiled_plans.CompiledPlans.find_plan
     compiled_plans.CompiledPlans.find_plan = lambda *arguments: (
-        None if sys._getframe(2).f_code.co_name == '_compute_partials' else find_plan(*arguments)
+        None if sys._getframe(2).f_code.co_name == '_check_task' else find_plan(*arguments)
     )""",
 }
 

@@ -55,7 +55,7 @@ class FakeWorker:
                 reply.set_exception(UnavailableError("the worker exited"))
 
     def call(self, body):
-        simulation, reply = self._simulation, self._process.create_future()
+        reply = self._process.create_future()
         self._replies = [*(item for item in self._replies if not item.done()), reply]
         self._is_stuck = self._is_stuck or self._draw_fault("worker stuck", 0.2)
         if self._closed.is_set():
@@ -63,17 +63,20 @@ class FakeWorker:
         elif not self._is_stuck:
             assignment = decode(body, tasks.Assignment)
             task, slowdown = assignment.task, 10 if self._draw_fault("worker slow", 1) else 1
-            seconds = needed_seconds = simulation.random.expovariate(500)
-            if isinstance(task, tasks.ComputePartials) and not task.exact_parts:
-                needed_seconds = self._deployment.compute_seconds / task.part_count
-                needed_seconds *= simulation.random.random()
-                seconds = min(needed_seconds, task.max_cpu_seconds, task.timeout_seconds / slowdown)
-            times = seconds, seconds * slowdown
-            is_interrupted = seconds < needed_seconds
-            self._process.call_later(
-                times[1], self._finish_task, assignment, times, is_interrupted, reply
-            )
+            scans = task.scans if isinstance(task, tasks.ComputePass) else [(task, assignment.code)]
+            items = [(*scan, *self._draw_times(scan[0], slowdown)) for scan in scans]
+            seconds = sum(times[1] for _, _, times, _ in items)
+            self._process.call_later(seconds, self._finish_task, task, items, reply)
         return reply
+
+    def _draw_times(self, task, slowdown):
+        """Return the CPU time and the elapsed time of task, and whether it is interrupted."""
+        source = self._simulation.random
+        seconds = needed_seconds = source.expovariate(500)
+        if isinstance(task, tasks.ComputePartials) and not task.exact_parts:
+            needed_seconds = self._deployment.compute_seconds / task.part_count * source.random()
+            seconds = min(needed_seconds, task.max_cpu_seconds, task.timeout_seconds / slowdown)
+        return (seconds, seconds * slowdown), seconds < needed_seconds
 
     def _draw_fault(self, name, weight):
         simulation = self._simulation
@@ -81,8 +84,7 @@ class FakeWorker:
         simulation.path_counts[name] += is_drawn
         return is_drawn
 
-    def _finish_task(self, assignment, times, is_interrupted, reply):
-        task = assignment.task
+    def _finish_task(self, task, items, reply):
         if self._draw_fault("worker crash", 1):
             self.close()
         if reply.done():
@@ -95,32 +97,32 @@ class FakeWorker:
                 reply.set_exception(error)
         elif isinstance(task, tasks.PlanStatistic):
             reply.set_result(encode(tasks.PlanLimits(0.0001, tasks.MAX_BATCH_COUNT)))
+        elif isinstance(task, tasks.ComputePass):
+            reply.set_result(encode([(self._compute_scan(*item), b"") for item in items]))
         else:
-            runs = [self._observe_run(signed, assignment) for signed in task.runs]
-            path_counts = self._simulation.path_counts
-            path_counts["batch of runs"] += len(runs) > 1
-            path_counts["scan split"] += task.part_count > 1
-            path_counts["scan interrupted"] += is_interrupted
-            if is_interrupted or task.part_count > 1 or task.omits_candidates:
-                values = [], b"" if is_interrupted else bytes(8 * len(runs))
-            else:
-                values = (
-                    [
-                        self._create_candidate(task, *item)
-                        for item in zip(task.runs, runs, strict=True)
-                    ],
-                    b"",
-                )
-            reply.set_result(encode(tasks.Computed(*values, *times)))
+            reply.set_result(self._compute_scan(*items[0]))
 
-    def _observe_run(self, signed, assignment):
+    def _compute_scan(self, task, code, times, is_interrupted):
+        runs = [self._observe_run(signed, task.dataset, code) for signed in task.runs]
+        path_counts = self._simulation.path_counts
+        path_counts["batch of runs"] += len(runs) > 1
+        path_counts["scan split"] += task.part_count > 1
+        path_counts["scan interrupted"] += is_interrupted
+        if is_interrupted or task.part_count > 1 or task.omits_candidates:
+            values = [], b"" if is_interrupted else bytes(8 * len(runs))
+        else:
+            pairs = zip(task.runs, runs, strict=True)
+            values = [self._create_candidate(task, *item) for item in pairs], b""
+        return encode(tasks.Computed(*values, *times))
+
+    def _observe_run(self, signed, dataset, code):
         """An error here ends the simulation, since the node must have refused the run."""
-        run, dataset = decode(signed.payload, RunDocument), assignment.task.dataset
+        run = decode(signed.payload, RunDocument)
         governance = self._process.node.state.governance
         payload = governance.read_integrated_request(run.request_id, dataset)
         request = decode(payload, RequestDocument)
         RunLimits(request).check_run(run)
-        assert assignment.code == encode(tasks.extract_code(request)), "a run executed other code"
+        assert code == encode(tasks.extract_code(request)), "a run executed other code"
         self._deployment.checker.requests.observe_execution(payload, run, dataset)
         return run
 

@@ -8,7 +8,7 @@ from unittest import mock
 
 import numpy as np
 
-from riverbend.engine.compiled import executor
+from riverbend.engine.compiled import passes
 from riverbend.storage.format import FILE_PADDING
 from riverbend.storage.snapshot import Snapshot
 from riverbend.storage.tiles.tile_set import TileSet
@@ -71,7 +71,7 @@ def guard_memory(change_arrays=lambda arrays: None):
     change_arrays may damage the copies of the tiled arrays.
     """
     scratches, tables, get_tile_set = {}, [], Snapshot.get_tile_set
-    encode_argument = executor._encode_argument
+    encode_argument = passes._encode_argument
 
     def get_scratch_address(kernel):
         if id(kernel) not in scratches:
@@ -90,7 +90,7 @@ def guard_memory(change_arrays=lambda arrays: None):
 
     with (
         mock.patch.multiple(
-            executor,
+            passes,
             reserve_scratch=lambda _: None,
             get_scratch_address=get_scratch_address,
             _encode_argument=encode_guarded,

@@ -8,7 +8,7 @@ import pytest
 
 from benchmarks.engine import draw_parameters
 from benchmarks.models import compile_model
-from riverbend.engine.compiled import executor
+from riverbend.engine.compiled import passes
 from riverbend.engine.compiled.morsels import Morsel, list_blocks, list_morsels
 from riverbend.engine.compiled.scalars import tabulation
 from riverbend.engine.reference import executor as reference
@@ -100,7 +100,7 @@ def test_a_round_of_a_model(family, formula, snapshot):
 def test_an_index_is_read_only_if_it_has_all_rows(condition, column, snapshot):
     sql = f"SELECT sex, count(*), sum(length_of_stay) FROM visits WHERE {condition} GROUP BY 1"
     assert_same_sql(snapshot, sql, 2)
-    run = executor.BoundRun(compile_here(compile_sql(sql), {}, snapshot), {})
+    run = passes.BoundRun(compile_here(compile_sql(sql), {}, snapshot), {})
     assert run.partition.layout.index_column == column
 
 
@@ -110,23 +110,36 @@ def test_a_table_without_rows(tmp_path):
 
 
 def test_different_statistics_share_a_pass(snapshot, monkeypatch):
-    monkeypatch.setattr(executor, "SHARED_BLOCK_STEP_COUNT", 20)
+    monkeypatch.setattr(passes, "SHARED_BLOCK_STEP_COUNT", 20)
     runs, expected = [], []
     for path in REQUEST_PATHS[::12]:
         plan, domains, _, batch = load_batch(path, snapshot)
         statistic = compile_here(plan, domains, snapshot)
-        runs += [executor.BoundRun(statistic, parameters) for parameters in batch]
+        runs += [passes.BoundRun(statistic, parameters) for parameters in batch]
         expected += map(reference.prepare_statistic(plan, snapshot).execute, batch)
     assert len({run.partition for run in runs}) < len(runs) // 2
     for index in range(5):
-        executor.scan_morsels(runs, list_morsels(len(snapshot.segments), index, 5))
+        passes.scan_morsels(runs, list_morsels(len(snapshot.segments), index, 5))
     for run, values in zip(runs, expected, strict=True):
         np.testing.assert_array_equal(run.read_values(), values)
 
 
+def test_a_batch_past_its_limit_leaves_the_pass_to_the_others(snapshot, monkeypatch):
+    monkeypatch.setattr(passes, "SHARED_BLOCK_STEP_COUNT", 20)
+    monkeypatch.setattr(passes, "_CALL_STEP_COUNT", 100)
+    statistic = compile_here(compile_sql("SELECT count(*) FROM visits"), {}, snapshot)
+    meters = passes.ScanMeter(1e-9), passes.ScanMeter(), passes.ScanMeter(deadline=0)
+    batches = [passes.BoundBatch(statistic, [{}], meter=meter) for meter in meters]
+    passes.scan_batches(batches)
+    stopped, complete, late = (batch.read_values()[0][0] for batch in batches)
+    assert 0 == late < stopped < complete == statistic.execute({})[0]
+    assert [meter.is_exhausted() for meter in meters] == [True, False, True]
+    assert 0 == meters[2].cpu_seconds < meters[0].cpu_seconds < meters[1].cpu_seconds
+
+
 def test_a_new_tile_adds_one_tile_to_one_part(snapshot):
     """It would move many low tiles between the parts if those had equal shares of all steps."""
-    partition = executor.BoundRun(
+    partition = passes.BoundRun(
         compile_here(compile_sql("SELECT count(*) FROM visits"), {}, snapshot), {}
     ).partition
 
@@ -151,14 +164,14 @@ def test_a_new_tile_adds_one_tile_to_one_part(snapshot):
 
 def test_heavy_tiles_take_the_time_of_their_capacity(snapshot, monkeypatch):
     statistic = compile_here(compile_sql("SELECT count(*) FROM visits"), {}, snapshot)
-    run, times = executor.BoundRun(statistic, {}), [1.0]
+    run, times = passes.BoundRun(statistic, {}), [1.0]
     monkeypatch.setattr(
-        executor.time, "thread_time", lambda: times.append(times[-1] + 1e-6) or times[-1]
+        passes.time, "thread_time", lambda: times.append(times[-1] + 1e-6) or times[-1]
     )
-    executor.scan_morsels([run], [Morsel(0, "heavy")], pads_heavy_tiles=True)
+    passes.scan_morsels([run], [Morsel(0, "heavy")], pads_heavy_tiles=True)
     capacity = snapshot.get_tile_set(0, run.partition.layout).get_heavy_capacity()
-    seconds = capacity * statistic.heavy_step_seconds + executor.HEAVY_OVERHEAD_SECONDS
-    assert times[-1] - times[1] == pytest.approx(seconds, abs=2e-6)
+    seconds = capacity * statistic.heavy_step_seconds + passes.HEAVY_OVERHEAD_SECONDS
+    assert times[-1] - times[1] == pytest.approx(seconds, abs=4e-6)
     assert len(times) > 10
 
 

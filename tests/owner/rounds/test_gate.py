@@ -45,11 +45,16 @@ class Workers:
     def hold_workers(self, _):
         return contextlib.nullcontext()
 
-    def call_held_worker(self, index, task):
+    def call_held_workers(self, scans):
+        return [self._call_worker(*item) for item in scans]
+
+    def _call_worker(self, index, task):
         loop, [seconds] = asyncio.get_running_loop(), task.runs
         self.calls.append((round(get_time(), 5), bool(task.exact_parts)))
+        future = loop.create_future()
         if isinstance(seconds, Exception):
-            raise seconds
+            future.set_exception(seconds)
+            return future
         if task.exact_parts:
             seconds, reply = 0.001, tasks.Computed([CANDIDATE], b"", 0, 0)
         else:
@@ -57,7 +62,6 @@ class Workers:
             values = b"values" * (seconds <= task.max_cpu_seconds)
             seconds = min(seconds, task.max_cpu_seconds)
             reply = tasks.Computed([], values, seconds, seconds)
-        future = loop.create_future()
         if index in self._stopped_replies:
             self._stopped_replies[index].append(future)
         else:

@@ -48,14 +48,21 @@ class Worker:
         self._durations, self._end_time = iter(durations), 0.0
 
     def call(self, body):
-        loop, task, seconds = asyncio.get_running_loop(), decode(body, tasks.Assignment).task, 0.0
-        reply = tasks.PlanLimits(0.2, 1)
-        if isinstance(task, tasks.ComputePartials):
-            seconds = 0.0 if task.exact_parts else next(self._durations)
-            reply = tasks.Computed([Candidate("", b"", b"", b"")], b"values", seconds, seconds)
-        self._end_time = max(self._end_time, get_time()) + seconds
+        loop, task = asyncio.get_running_loop(), decode(body, tasks.Assignment).task
+        self._end_time = max(self._end_time, get_time())
+        if isinstance(task, tasks.ComputePass):
+            reply = [(encode(self._execute_task(scan)), b"") for scan, _ in task.scans]
+        else:
+            reply = self._execute_task(task)
         loop.call_at(self._end_time, (future := loop.create_future()).set_result, encode(reply))
         return future
+
+    def _execute_task(self, task):
+        if not isinstance(task, tasks.ComputePartials):
+            return tasks.PlanLimits(0.2, 1)
+        seconds = 0.0 if task.exact_parts else next(self._durations)
+        self._end_time += seconds
+        return tasks.Computed([Candidate("", b"", b"", b"")], b"values", seconds, seconds)
 
 
 class Node:

@@ -1,6 +1,7 @@
 """Emits the LLVM IR of a plan: one kernel for light tiles, and one for all others."""
 
 import functools
+import time
 from collections.abc import Hashable, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -9,11 +10,13 @@ from numpy.typing import NDArray
 
 from riverbend.engine.compiled.ir.control import (
     ZERO,
+    Counter,
     Scalar,
     branch_if,
     compute_address,
     load_scalar,
     loop_over,
+    store_scalar,
 )
 from riverbend.engine.compiled.ir.function import (
     Function,
@@ -23,6 +26,7 @@ from riverbend.engine.compiled.ir.function import (
     activate_function,
     append_line,
     emit_effect,
+    format_call,
 )
 from riverbend.engine.compiled.operators.aggregation import AggregationCompiler
 from riverbend.engine.compiled.operators.scans import TileReader
@@ -44,6 +48,7 @@ _CLASS_WIDTH = 1 / 8
 DRIVER_NAME = "scan_blocks"
 _POINTERS = ("arrays", "arguments", "totals", "scratch")
 _INTEGERS = ("min_step_count", "first_tile", "end_tile")
+_CALL_FIELD_COUNT = len(_POINTERS) + len(_INTEGERS)
 _MODULE_SUFFIX = """
 attributes #0 = { nounwind "prefer-vector-width"="512" "min-legal-vector-width"="512" }
 !0 = distinct !{!0, !1}
@@ -148,22 +153,36 @@ def _emit_kernel(
     return kernel, f"{header} {{\n{function.render_body()}\nret void\n}}"
 
 
-def _emit_driver() -> str:
+def _read_clock(buffer: str) -> Scalar:
+    """Return the nanoseconds of the monotonic clock, which needs no system call."""
+    arguments = ("i32", str(time.CLOCK_MONOTONIC)), ("ptr", buffer)
+    emit_effect(format_call("clock_gettime", "i32", *arguments), 0)
+    return load_scalar(buffer) * 10**9 + load_scalar(compute_address(buffer, 1, 8))
+
+
+def _emit_driver(declarations: dict[str, str]) -> str:
     """Return the function that gives each block of tiles to each of some calls in turn.
 
-    A call is a kernel's address and all its arguments but the last two, which are a block.
+    A call is a kernel's address, all its arguments but the last two, which are a block, and the
+    nanoseconds that it has taken.
     """
-    function, field_count = Function("portable", 1, 0), len(_POINTERS) + len(_INTEGERS) - 1
-    with activate_function(function), loop_over(Scalar("%block_count"), 0) as block:
-        tiles = [load_scalar(compute_address("%blocks", block * 2 + x, 8)) for x in (0, 1)]
-        with loop_over(Scalar("%call_count"), 0) as call:
-            indexes = (call * field_count + index for index in range(field_count))
-            *pointers, last = (compute_address("%calls", index, 8) for index in indexes)
-            kernel, *arguments = (emit_effect(f"load ptr, ptr {item}", 0) for item in pointers)
-            integers = (f"i64 {item}" for item in (load_scalar(last), *tiles))
-            append_line(
-                f"call void {kernel}({', '.join([*map('ptr {}'.format, arguments), *integers])})"
-            )
+    function = Function("portable", 1, 0)
+    function.declarations = declarations
+    with activate_function(function):
+        buffer = emit_effect("alloca [2 x i64]", 0)
+        last_time = Counter(_read_clock(buffer))
+        with loop_over(Scalar("%block_count"), 0) as block:
+            tiles = [load_scalar(compute_address("%blocks", block * 2 + x, 8)) for x in (0, 1)]
+            with loop_over(Scalar("%call_count"), 0) as call:
+                indexes = (call * _CALL_FIELD_COUNT + x for x in range(_CALL_FIELD_COUNT))
+                *pointers, minimum, duration = (compute_address("%calls", x, 8) for x in indexes)
+                kernel, *arguments = (emit_effect(f"load ptr, ptr {x}", 0) for x in pointers)
+                operands = [*map("ptr {}".format, arguments)]
+                operands += (f"i64 {item}" for item in (load_scalar(minimum), *tiles))
+                append_line(f"call void {kernel}({', '.join(operands)})")
+                now = _read_clock(buffer)
+                store_scalar(load_scalar(duration) + now - last_time.read_count(), duration)
+                last_time.write_count(now)
     header = (
         f"define void @{DRIVER_NAME}(ptr %calls, i64 %call_count, ptr %blocks, i64 %block_count)"
     )
@@ -186,7 +205,7 @@ def emit_program(
     tables = snapshot.schema.list_tables()
     scans = list_scans(*(item.input for item in plan.aggregations))
     row_limit = max(tables[scan.table_index].get_patient_row_limit() for scan in scans)
-    kernels, sources, declarations = list[Kernel](), [], {}
+    kernels, sources, declarations = list[Kernel](), [], dict[str, str]()
 
     def add_kernel(*shapes: tuple[int, int]) -> None:
         """Add the first of shapes, each a lane count and a step count, that fits in memory."""
@@ -211,6 +230,5 @@ def emit_program(
             add_kernel((LANE_COUNT, row_limit), (1, row_limit))
     if not kernels or kernels[-1].max_step_count < row_limit:
         raise UnsupportedPlanError(f"one patient may need over {MAX_PATIENT_BYTES} bytes")
-    return Program(
-        "\n".join([*sources, _emit_driver(), *declarations.values(), _MODULE_SUFFIX]), kernels
-    )
+    sources.append(_emit_driver(declarations))
+    return Program("\n".join([*sources, *declarations.values(), _MODULE_SUFFIX]), kernels)

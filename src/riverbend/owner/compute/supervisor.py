@@ -6,7 +6,7 @@ import functools
 import logging
 import math
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -18,10 +18,10 @@ from riverbend.owner.compute.approved_code import ApprovedCode
 from riverbend.owner.compute.arrays.cache import ArrayCache, Load
 from riverbend.owner.compute.memory_shares import divide_beside_arrays
 from riverbend.protocol.encoding import encode
-from riverbend.system.errors import UnavailableError
+from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.system.memory_limits import read_available_bytes, read_memory_bytes
 from riverbend.system.timers import Timer
-from riverbend.transport.rpc import Connection
+from riverbend.transport.rpc import Connection, decode_error
 
 _logger = logging.getLogger(__name__)
 # A worker is killed if a task takes this long plus this many times its CPU limit.
@@ -45,6 +45,30 @@ class _WorkerProcess:
     # When its last scan has certainly ended. The real end is private.
     scan_end_time: float = -math.inf
     last_reply: "asyncio.Future[bytes] | None" = None
+
+
+def _count_timeout_seconds(task: tasks.Task | tasks.ComputePass) -> float:
+    if isinstance(task, tasks.ComputePass):
+        return sum(_count_timeout_seconds(scan) for scan, _ in task.scans)
+    cpu_seconds = _PLANNING_SECONDS
+    if isinstance(task, tasks.ComputePartials):
+        cpu_seconds = task.max_cpu_seconds
+    return _SILENCE_FACTOR * cpu_seconds + task.max_compilation_seconds
+
+
+def _divide_reply(
+    task: tasks.ComputePass, replies: "list[asyncio.Future[bytes]]", reply: "asyncio.Future[bytes]"
+) -> None:
+    """Give each of replies the outcome of its scan."""
+    error = UnavailableError("the pass was cancelled") if reply.cancelled() else reply.exception()
+    outcomes = [(b"", b"")] * len(replies) if error else task.decode_reply(reply.result())
+    for future, (body, error_body) in zip(replies, outcomes, strict=True):
+        if future.cancelled():
+            continue
+        if body:
+            future.set_result(body)
+        else:
+            future.set_exception(error or decode_error(error_body))
 
 
 class WorkerSupervisor:
@@ -134,7 +158,8 @@ class WorkerSupervisor:
         if released := self._holds.get(worker_index):
             self.check_task(task)
             return asyncio.create_task(self._call_when_released(released, worker_index, task))
-        return self.call_held_worker(worker_index, task)
+        assignment = self._code.authorize_task(task)
+        return self._send_after_loads(worker_index, assignment, self.arrays.request_chunks(task))
 
     async def _call_when_released(
         self, released: asyncio.Event, worker_index: int, task: tasks.Task
@@ -142,10 +167,44 @@ class WorkerSupervisor:
         await released.wait()
         return await self.call_worker(worker_index, task)
 
-    def call_held_worker(self, worker_index: int, task: tasks.Task) -> "asyncio.Future[bytes]":
-        """Like call_worker, for the caller of hold_workers."""
-        assignment = self._code.authorize_task(task)
-        loads = self.arrays.request_chunks(task)
+    def call_held_workers(
+        self, scans: Sequence[tuple[int, tasks.ComputePartials]]
+    ) -> "list[asyncio.Future[bytes]]":
+        """Like call_worker for each worker index and task, for the caller of hold_workers.
+
+        A worker gets all its tasks in one pass. Every error is in the future of its task.
+        """
+        replies = [asyncio.get_running_loop().create_future() for _ in scans]
+        for index in dict.fromkeys(index for index, _ in scans):
+            pairs = zip(scans, replies, strict=True)
+            self._start_pass(index, [(task, reply) for (i, task), reply in pairs if i == index])
+        return replies
+
+    def _start_pass(
+        self, worker_index: int, scans: "list[tuple[tasks.ComputePartials, asyncio.Future[bytes]]]"
+    ) -> None:
+        task, loads, replies = tasks.ComputePass([]), dict[tasks.ChunkKey, Load](), []
+        for scan, reply in scans:
+            reply.add_done_callback(functools.partial(self._report_damage, scan))
+            try:
+                code = self._code.authorize_task(scan).code
+                loads |= self.arrays.request_chunks(scan)
+            except RiverbendError as error:
+                reply.set_exception(error)
+            else:
+                task.scans.append((scan, code))
+                replies.append(reply)
+        try:
+            if replies:
+                result = self._send_after_loads(worker_index, tasks.Assignment(task, b""), loads)
+                result.add_done_callback(functools.partial(_divide_reply, task, replies))
+        except RiverbendError as error:
+            for reply in replies:
+                reply.set_exception(error)
+
+    def _send_after_loads(
+        self, worker_index: int, assignment: tasks.Assignment, loads: dict[tasks.ChunkKey, Load]
+    ) -> "asyncio.Future[bytes]":
         if all(load.done() for load in loads.values()):
             return self._send_assignment(worker_index, assignment, loads)
         return asyncio.create_task(self._send_when_loaded(worker_index, assignment, loads))
@@ -163,21 +222,19 @@ class WorkerSupervisor:
         if process is None or process.connection.is_closed:
             raise UnavailableError(f"worker {worker_index} is not running")
         connection = process.connection
-        cpu_seconds = (
-            task.max_cpu_seconds if isinstance(task, tasks.ComputePartials) else _PLANNING_SECONDS
-        )
         assignment = replace(assignment, memory_bytes=self.memory_shares[worker_index])
         if process.evicted_keys or not process.mapped_keys.issuperset(loads):
             assignment = self._send_chunks(process, assignment, loads)
-        timeout_seconds = _SILENCE_SECONDS + _SILENCE_FACTOR * cpu_seconds
-        timeout_seconds += task.max_compilation_seconds
+        timeout_seconds = _SILENCE_SECONDS + _count_timeout_seconds(task)
         loop = asyncio.get_running_loop()
         timer = loop.call_later(timeout_seconds, self._kill_worker, connection, timeout_seconds)
         self._last_timeout_time = max(self._last_timeout_time, time.monotonic() + timeout_seconds)
         reply = process.last_reply = connection.call(encode(assignment))
-        if isinstance(task, tasks.ComputePartials):
+        if isinstance(task, tasks.ComputePartials | tasks.ComputePass):
             process.scan_end_time = loop.time() + timeout_seconds
-        reply.add_done_callback(functools.partial(self._finish_task, task, timer))
+        reply.add_done_callback(lambda _: timer.cancel())
+        if not isinstance(task, tasks.ComputePass):
+            reply.add_done_callback(functools.partial(self._report_damage, task))
         return reply
 
     def _send_chunks(
@@ -225,10 +282,7 @@ class WorkerSupervisor:
                     with contextlib.suppress(UnavailableError):
                         self.call_worker(index, tasks.MapArrays(key[0], [], ()))
 
-    def _finish_task(
-        self, task: tasks.Task, timer: asyncio.TimerHandle, reply: "asyncio.Future[bytes]"
-    ) -> None:
-        timer.cancel()
+    def _report_damage(self, task: tasks.Task, reply: "asyncio.Future[bytes]") -> None:
         error = None if reply.cancelled() else reply.exception()
         is_damaged = isinstance(error, tasks.DamagedSnapshotError)
         if is_damaged and not isinstance(task, tasks.VerifyIntegration):

@@ -195,10 +195,20 @@ class RunTask(Call[msgspec.Raw], frozen=True):
     task: Task
 
 
+class ComputePass(Call[list[tuple[bytes, bytes]]], frozen=True):
+    """From a node to its worker: several tasks, each with its encoded Code.
+
+    Each has its own limits and its own outcome: an encoded Computed, or else the result of
+    encode_error. Compiled scans of equal tiles read them once.
+    """
+
+    scans: list[tuple[ComputePartials, bytes]]
+
+
 class Assignment(msgspec.Struct, frozen=True, array_like=True):
     """From a node to its worker: a task, with the encoded Code from the node's own ledger."""
 
-    task: Task
+    task: Task | ComputePass
     code: bytes
     memory_bytes: int = MAX_WORKER_BYTES
     # The worker first unmaps and maps these. The node has sent the added chunks' descriptors.

@@ -5,17 +5,15 @@ result is only a candidate, which the hospital's log may drop.
 """
 
 import logging
-import signal
 import socket
-import time
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from typing import TypeVar
 
 import numpy as np
-from numpy.typing import NDArray
 
-from riverbend.engine.memory import keep_freed_memory, reserve_memory
-from riverbend.engine.recovery import execute_with_recovery
+from riverbend.engine.memory import keep_freed_memory
 from riverbend.engine.scalars.binder import Parameters
 from riverbend.engine.version import ENGINE_VERSION, combine_engine_versions
 from riverbend.model.request_file import validate_draft
@@ -28,6 +26,13 @@ from riverbend.owner.compute.compilations import limit_compilation
 from riverbend.owner.compute.compiled_plans import CompiledPlan, CompiledPlans, reads_tiles
 from riverbend.owner.compute.memory_shares import ProcessMemory, describe_shortage
 from riverbend.owner.compute.plan_cache import PlanCache, PlannedStatistic, compile_code
+from riverbend.owner.compute.worker_scans import (
+    CompiledScan,
+    ExactValues,
+    ScanOutcome,
+    execute_pass,
+    interpret_scan,
+)
 from riverbend.owner.state.commands import Candidate
 from riverbend.privacy.noise import derive_randomness
 from riverbend.privacy.omissions import noise_partial
@@ -36,6 +41,7 @@ from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.envelope import seal_values
 from riverbend.query.limits import raise_recursion_limit
 from riverbend.storage.format import SnapshotError
+from riverbend.storage.snapshot import Snapshot
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.cores import lower_priority, read_core_wait_seconds
 from riverbend.system.errors import (
@@ -45,13 +51,10 @@ from riverbend.system.errors import (
 )
 from riverbend.transport.approvals import verify_integration, verify_run
 from riverbend.transport.identity import Credentials, Identity
-from riverbend.transport.rpc import Connection
+from riverbend.transport.rpc import Connection, encode_error
 
 _logger = logging.getLogger(__name__)
-# setitimer takes 0 to mean no timer.
-_MIN_TIMER_SECONDS = 1e-6
-# For each run, its exact values and then the number of patients whom engine errors left out.
-_ExactValues = list[NDArray[np.int64]]
+_Result = TypeVar("_Result")
 
 
 @dataclass(slots=True)
@@ -62,69 +65,16 @@ class _CheckedRun:
     parameters: Parameters
 
 
-class _ScanInterrupt(BaseException):
-    """A scan has reached its timeout or its CPU limit."""
+@dataclass(slots=True)
+class _CheckedTask:
+    task: tasks.ComputePartials
+    plans: PlanCache
+    statistic: PlannedStatistic
+    compiled: CompiledPlan | None
+    runs: list[_CheckedRun]
 
 
-class _ScanTimers:
-    """Raises _ScanInterrupt at most once between start_timers and stop_timers."""
-
-    def __init__(self) -> None:
-        self._is_running = False
-
-    def start_timers(self, task: tasks.ComputePartials) -> None:
-        self._is_running = True
-        for signal_number, timer, seconds in (
-            (signal.SIGPROF, signal.ITIMER_PROF, task.max_cpu_seconds),
-            (signal.SIGALRM, signal.ITIMER_REAL, task.timeout_seconds),
-        ):
-            signal.signal(signal_number, self._interrupt_scan)
-            signal.setitimer(timer, max(seconds, _MIN_TIMER_SECONDS))
-
-    def stop_timers(self) -> None:
-        self._is_running = False
-        for timer in (signal.ITIMER_REAL, signal.ITIMER_PROF):
-            signal.setitimer(timer, 0)
-
-    def check_interrupt(self) -> None:
-        """Raise _ScanInterrupt again, since DuckDB replaces it with an exception of its own."""
-        if not self._is_running:
-            raise _ScanInterrupt
-
-    def _interrupt_scan(self, *_: object) -> None:
-        if self._is_running:
-            self.stop_timers()
-            raise _ScanInterrupt
-
-
-def _scan_rows(
-    statistic: PlannedStatistic | CompiledPlan, task: tasks.ComputePartials, batch: list[Parameters]
-) -> _ExactValues:
-    """Return each run's exact values over the task's part, or nothing if a limit interrupts it."""
-    if isinstance(statistic, PlannedStatistic):
-        reserve_memory(statistic.plan)
-    timers = _ScanTimers()
-    try:
-        try:
-            timers.start_timers(task)
-            if isinstance(statistic, CompiledPlan):
-                part = task.part_index, task.part_count
-                values = statistic.statistic.execute_batch(batch, *part, pads_heavy_tiles=True)
-                timers.check_interrupt()
-                return [np.append(item, 0) for item in values]
-            return execute_with_recovery(
-                statistic.prepared, batch, task.part_index, task.part_count, timers.check_interrupt
-            )
-        except Exception:
-            timers.check_interrupt()
-            raise
-        finally:
-            timers.stop_timers()
-    except _ScanInterrupt:
-        return []
-
-
-def _add_parts(task: tasks.ComputePartials, value_count: int) -> _ExactValues:
+def _add_parts(task: tasks.ComputePartials, value_count: int) -> ExactValues:
     first_index, following_count = task.skipped_run_counts
     run_count = first_index + len(task.runs) + following_count
     byte_count = run_count * value_count * np.dtype(np.int64).itemsize
@@ -132,6 +82,12 @@ def _add_parts(task: tasks.ComputePartials, value_count: int) -> _ExactValues:
         raise tasks.ExecutionError(f"each of exact_parts must have {byte_count} bytes")
     parts = [np.frombuffer(part, np.int64) for part in task.exact_parts]
     return list(np.sum(parts, 0).reshape(run_count, -1)[first_index:][: len(task.runs)])
+
+
+def _encode_outcome(outcome: tasks.Computed | RiverbendError) -> tuple[bytes, bytes]:
+    if isinstance(outcome, RiverbendError):
+        return b"", encode_error(outcome)
+    return encode(outcome), b""
 
 
 class _Worker:
@@ -157,26 +113,35 @@ class _Worker:
         # If CPU time alone decided, the page faults of the next scan would show this one's time.
         postpone_memory_release()
         assignment = decode(body, tasks.Assignment)
-        try:
-            node.reply(call_id, encode(self._run_task(assignment)))
-        except RiverbendError as error:
-            node.reply_error(call_id, error)
-        except Exception as error:
-            # An exception's text may quote a value, so only its type is logged.
-            _logger.error("a task failed", extra={"error_type": type(error).__name__})
-            node.reply_error(call_id, tasks.ExecutionError("the plan could not be executed"))
+        reply = self._capture_error(self._run_task, assignment)
+        if isinstance(reply, RiverbendError):
+            node.reply_error(call_id, reply)
+        else:
+            node.reply(call_id, reply)
         self._core_wait_seconds = read_core_wait_seconds()
 
-    def _run_task(self, assignment: tasks.Assignment) -> object:
+    def _capture_error(
+        self, function: Callable[..., _Result], *arguments: object
+    ) -> _Result | RiverbendError:
+        """Return the result of function, or an error whose message depends on no row."""
         try:
-            self._chunks.update_chunks(assignment)
-            return self._dispatch_task(assignment)
+            return function(*arguments)
         except SnapshotError:
-            raise tasks.DamagedSnapshotError("cannot read the snapshot") from None
+            return tasks.DamagedSnapshotError("cannot read the snapshot")
         except (OSError, MemoryError) as error:
             # The fault may have left a lookup table incomplete.
             self._plans.clear()
-            raise UnavailableError(f"the worker cannot compute: {type(error).__name__}") from None
+            return UnavailableError(f"the worker cannot compute: {type(error).__name__}")
+        except RiverbendError as error:
+            return error
+        except Exception as error:
+            # An exception's text may quote a value, so only its type is logged.
+            _logger.error("a task failed", extra={"error_type": type(error).__name__})
+            return tasks.ExecutionError("the plan could not be executed")
+
+    def _run_task(self, assignment: tasks.Assignment) -> bytes:
+        self._chunks.update_chunks(assignment)
+        return encode(self._dispatch_task(assignment))
 
     def _dispatch_task(self, assignment: tasks.Assignment) -> object:
         task, code = assignment.task, assignment.code
@@ -190,18 +155,26 @@ class _Worker:
             return None
         if isinstance(task, tasks.MapArrays):
             return None
-        plans = self._plans.get(task.dataset)
-        snapshot = self._chunks.open_snapshot(tasks.get_cache_id(task))
-        if plans is None or plans.snapshot is not snapshot:
-            plans = self._plans[task.dataset] = PlanCache(snapshot, plan_directory)
-            self._compiled_plans[task.dataset] = CompiledPlans(snapshot, plan_directory)
         if isinstance(task, tasks.PlanStatistic):
             with limit_compilation(task.max_compilation_seconds):
-                statistic = plans.get_statistic(code)
+                statistic = self._get_plans(task).get_statistic(code)
             compiled = None if task.is_interpreted else self._find_compiled(task, code, statistic)
             return (compiled or statistic).limits
         memory_bytes = self._memory.limit_share(assignment.memory_bytes, self._chunks.mapped_bytes)
-        return self._compute_partials(task, code, plans, memory_bytes)
+        if isinstance(task, tasks.ComputePass):
+            return list(map(_encode_outcome, self._compute_pass(task.scans, memory_bytes)))
+        [outcome] = self._compute_pass([(task, code)], memory_bytes)
+        if isinstance(outcome, RiverbendError):
+            raise outcome
+        return outcome
+
+    def _get_plans(self, task: tasks.PlanStatistic | tasks.ComputePartials) -> PlanCache:
+        plans = self._plans.get(task.dataset)
+        snapshot = self._chunks.open_snapshot(tasks.get_cache_id(task))
+        if plans is None or plans.snapshot is not snapshot:
+            plans = self._plans[task.dataset] = PlanCache(snapshot, self._plan_directory)
+            self._compiled_plans[task.dataset] = CompiledPlans(snapshot, self._plan_directory)
+        return plans
 
     def _find_compiled(
         self,
@@ -212,43 +185,81 @@ class _Worker:
         plans = self._compiled_plans[task.dataset]
         return plans.find_plan(code, statistic) if self._config.compiled_scans else None
 
-    def _compute_partials(
-        self, task: tasks.ComputePartials, code: bytes, plans: PlanCache, memory_bytes: int
-    ) -> tasks.Computed:
+    def _compute_pass(
+        self, scans: list[tuple[tasks.ComputePartials, bytes]], memory_bytes: int
+    ) -> list[tasks.Computed | RiverbendError]:
+        """Return the outcome of each task with its code. The compiled scans come last."""
+        outcomes: dict[int, tasks.Computed | RiverbendError] = {}
+        passes: dict[Snapshot, dict[int, tuple[_CheckedTask, CompiledScan]]] = {}
+
+        def start_scan(index: int, task: tasks.ComputePartials, code: bytes) -> None:
+            checked = self._check_task(task, code, memory_bytes)
+            batch = [run.parameters for run in checked.runs]
+            if task.exact_parts:
+                outcome = ScanOutcome(
+                    _add_parts(task, checked.statistic.code.release.value_count + 1)
+                )
+            elif checked.compiled:
+                scan = CompiledScan(checked.compiled.statistic, task, batch)
+                passes.setdefault(scan.snapshot, {})[index] = checked, scan
+                return
+            else:
+                checked.statistic.prepared.limit_memory(memory_bytes)
+                if not (outcome := interpret_scan(checked.statistic, task, batch)).values:
+                    # The interrupt may have left one of the statistic's lookup tables incomplete.
+                    checked.plans.discard_statistic(code)
+            outcomes[index] = self._build_reply(checked, outcome, outcome.core_wait_seconds)
+
+        for index, scan in enumerate(scans):
+            if error := self._capture_error(start_scan, index, *scan):
+                outcomes[index] = error
+        for group in passes.values():
+            results = self._capture_error(execute_pass, [scan for _, scan in group.values()])
+            if isinstance(results, RiverbendError):
+                outcomes |= dict.fromkeys(group, results)
+                continue
+            wait_seconds = sum(result.core_wait_seconds for result in results)
+            for (index, (checked, _)), result in zip(group.items(), results, strict=True):
+                outcomes[index] = self._capture_error(
+                    self._build_reply, checked, result, wait_seconds
+                )
+        return [outcomes[index] for index in range(len(scans))]
+
+    def _check_task(
+        self, task: tasks.ComputePartials, code: bytes, memory_bytes: int
+    ) -> _CheckedTask:
+        plans, compiled = self._get_plans(task), None
         with limit_compilation(task.max_compilation_seconds):
             statistic = plans.get_statistic(code, task.plan_generation)
-        scanner: PlannedStatistic | CompiledPlan | None = statistic
-        if not task.exact_parts and reads_tiles(task, plans.snapshot):
-            scanner = self._find_compiled(task, code, statistic)
-        if not scanner:
-            raise tasks.NotCompiledError("this replica has not compiled the plan")
         # Adding the parts reads no rows.
-        if (min_bytes := scanner.limits.min_memory_bytes) > memory_bytes and not task.exact_parts:
-            raise tasks.ExecutionError(describe_shortage(min_bytes, memory_bytes))
-        if not task.exact_parts and scanner.limits.array_groups.keys() - task.array_groups:
-            raise tasks.ExecutionError("the task's array_groups lack a group that its plan reads")
-        statistic.prepared.limit_memory(memory_bytes)
-        release = statistic.code.release
+        if not task.exact_parts:
+            is_compiled = reads_tiles(task, plans.snapshot)
+            if is_compiled and not (compiled := self._find_compiled(task, code, statistic)):
+                raise tasks.NotCompiledError("this replica has not compiled the plan")
+            limits = (compiled or statistic).limits
+            if limits.min_memory_bytes > memory_bytes:
+                raise tasks.ExecutionError(describe_shortage(limits.min_memory_bytes, memory_bytes))
+            if limits.array_groups.keys() - task.array_groups:
+                raise tasks.ExecutionError(
+                    "the task's array_groups lack a group that its plan reads"
+                )
         runs = [self._check_run(signed, statistic.code) for signed in task.runs]
-        cpu_seconds = wall_seconds = scan_wait_seconds = 0.0
-        if task.exact_parts:
-            exact_values = _add_parts(task, release.value_count + 1)
-        else:
-            earlier_wait_seconds = read_core_wait_seconds()
-            wall_time, cpu_time = time.monotonic(), time.thread_time()
-            batch = [run.parameters for run in runs]
-            exact_values = _scan_rows(scanner, task, batch)
-            cpu_seconds, wall_seconds = time.thread_time() - cpu_time, time.monotonic() - wall_time
-            scan_wait_seconds = read_core_wait_seconds() - earlier_wait_seconds
+        return _CheckedTask(task, plans, statistic, compiled, runs)
+
+    def _build_reply(
+        self, checked: _CheckedTask, outcome: ScanOutcome, scan_wait_seconds: float
+    ) -> tasks.Computed:
+        """scan_wait_seconds are the waits for a core within all scans that shared the pass."""
+        task, runs, exact_values = checked.task, checked.runs, outcome.values
+        cpu_seconds, wall_seconds = outcome.cpu_seconds, outcome.wall_seconds
         wait_seconds = max(read_core_wait_seconds() - self._core_wait_seconds, 0)
+        self._core_wait_seconds += wait_seconds
         # The waits within a scan grow with its CPU time, so the scheduler may see them only noised.
         times = wall_seconds, wall_seconds, max(wait_seconds - scan_wait_seconds, 0)
         if self._config.shares_cores:
             times = cpu_seconds, wall_seconds, wait_seconds
         fields = *times, ENGINE_VERSION, None if self._config.shares_cores else cpu_seconds
         if not exact_values:
-            # The interrupt may have left one of the statistic's lookup tables incomplete.
-            plans.discard_statistic(code)
             return tasks.Computed([], b"", *fields)
         omits_candidates = task.part_count > 1 or task.omits_candidates
         is_returned = omits_candidates or task.returns_exact_values
@@ -256,8 +267,8 @@ class _Worker:
         if omits_candidates:
             return tasks.Computed([], exact_part, *fields)
         engine_version = combine_engine_versions(task.part_versions)
-        candidates = []
-        inputs = task.noise_secret, plans.snapshot.row_digest, engine_version
+        candidates, release = [], checked.statistic.code.release
+        inputs = task.noise_secret, checked.plans.snapshot.row_digest, engine_version
         for run, values in zip(runs, exact_values, strict=True):
             epsilon = run.document.epsilon
             if task.draw_epsilons:

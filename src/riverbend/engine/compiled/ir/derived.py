@@ -113,6 +113,12 @@ class Resolver:
         self._stored_texts = stored_texts
         self._results = LruCache[Hashable, tuple[Any]](_MAX_CACHED_ENTRY_COUNT)
 
+    def resolve_inputs(
+        self, inputs: Iterable[Derived[Any]], parameters: Parameters
+    ) -> dict[Derived[Any], Any]:
+        """Return the result of each of inputs in a run with parameters."""
+        return {item: self.resolve_input(item, parameters) for item in inputs}
+
     def resolve_input(self, derived: Derived[_Item], parameters: Parameters) -> _Item:
         """Return the result of derived in a run with parameters."""
         result: Any

@@ -127,28 +127,16 @@ class RoundGate:
         self, groups: list[list[tuple[int, tasks.ComputePartials]]]
     ) -> list[list[PartOutcome]]:
         """Send each task to its worker index at once, and return the outcomes in equal groups."""
-        worker_indexes: dict[asyncio.Future[bytes], int] = {}
-        replies = []
-        for group in groups:
-            replies.append([self._call_worker(*item) for item in group])
-            worker_indexes.update(zip(replies[-1], (index for index, _ in group), strict=True))
+        items = [item for group in groups for item in group]
+        futures = self._supervisor.call_held_workers(items)
+        worker_indexes = {reply: index for reply, (index, _) in zip(futures, items, strict=True)}
         pending = set(worker_indexes)
         while pending:
             _, pending = await asyncio.wait(pending, timeout=_STOP_CHECK_SECONDS)
             for index in {worker_indexes[reply] for reply in pending}:
                 self._supervisor.kill_stopped_worker(index)
-        return [
-            [_read_part(task, reply) for (_, task), reply in zip(group, items, strict=True)]
-            for group, items in zip(groups, replies, strict=True)
-        ]
-
-    def _call_worker(self, index: int, task: tasks.ComputePartials) -> "asyncio.Future[bytes]":
-        try:
-            return self._supervisor.call_held_worker(index, task)
-        except RiverbendError as error:
-            reply: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
-            reply.set_exception(error)
-            return reply
+        replies = iter(futures)
+        return [[_read_part(task, next(replies)) for _, task in group] for group in groups]
 
 
 def build_sealing_task(

@@ -1,0 +1,283 @@
+"""Binds runs to compiled kernels, and scans tiles with them.
+
+Runs of any statistics that read the same tiles share a pass: they take turns on each block of
+tiles, which only the first of them reads from main memory.
+"""
+
+import math
+import mmap
+import threading
+import time
+import weakref
+from collections.abc import Hashable, Iterable, Sequence
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from riverbend.engine.compiled.indexes import Partition
+from riverbend.engine.compiled.ir.derived import Resolver
+from riverbend.engine.compiled.morsels import Morsel, list_blocks, list_morsels
+from riverbend.engine.compiled.operators.scans import NullCode, StepCount, StoredArray
+from riverbend.engine.compiled.program import MAX_VECTOR_SCRATCH_BYTES, Kernel
+from riverbend.query.render.expression_sql import Parameters
+from riverbend.storage.format import SnapshotError
+from riverbend.storage.snapshot import Snapshot
+from riverbend.storage.tiles.tile_set import SEEDS_NAME, TileSet
+from riverbend.system.caches import LruCache
+
+if TYPE_CHECKING:
+    from riverbend.engine.compiled.executor import CompiledStatistic
+
+# A block has about this many steps, which stay in the second-level cache.
+SHARED_BLOCK_STEP_COUNT = 512
+# Native code returns to Python after this many steps of all runs, so that signal handlers run.
+_CALL_STEP_COUNT = 1 << 18
+_MAX_BLOCK_LIST_COUNT = 1024
+# The most time that Python takes for a heavy morsel.
+HEAVY_OVERHEAD_SECONDS = 1e-4
+_thread_state = threading.local()
+
+
+def _get_address(array: NDArray[Any]) -> int:
+    return int(array.__array_interface__["data"][0])
+
+
+def reserve_scratch(byte_count: int) -> None:
+    """Make this thread's scratch memory resident, so that no patient's rows cause a page fault.
+
+    It stays for later scans, unless it is larger than any kernel with all lanes needs.
+    """
+    size = len(getattr(_thread_state, "scratch", ()))
+    if size < byte_count or size > max(byte_count, MAX_VECTOR_SCRATCH_BYTES):
+        _thread_state.scratch = ()
+        flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | mmap.MAP_POPULATE
+        _thread_state.scratch = np.frombuffer(mmap.mmap(-1, byte_count, flags), np.uint8)
+        _thread_state.scratch_address = _get_address(_thread_state.scratch)
+
+
+def get_scratch_address(kernel: Kernel) -> int:
+    """Return the scratch memory that reserve_scratch has reserved for kernel."""
+    assert len(_thread_state.scratch) >= kernel.scratch_bytes
+    return int(_thread_state.scratch_address)
+
+
+def allocate_totals(count: int) -> NDArray[np.int64]:
+    """Return count zeros that start at a cache line."""
+    array = np.zeros(count + 8, np.int64)
+    return array[-_get_address(array) % 64 // 8 :][:count]
+
+
+class _SnapshotCaches:
+    """What follows from a snapshot's rows, and holds no address of its arrays."""
+
+    def __init__(self, snapshot: Snapshot) -> None:
+        tables = (snapshot.get_table(table.table) for table in snapshot.schema.list_tables())
+        columns = {(x.schema.table, y.name): y for x in tables for y in x.columns.values()}
+        self.resolver = Resolver({key: column.dictionary for key, column in columns.items()})
+        self.null_codes = {NullCode(*key): column.value_count for key, column in columns.items()}
+        # Each list has the size 1, so that no number of tiles decides an eviction.
+        self.block_lists = LruCache[Hashable, tuple[NDArray[np.int64]]](_MAX_BLOCK_LIST_COUNT)
+
+
+_caches = weakref.WeakKeyDictionary[Snapshot, _SnapshotCaches]()
+
+
+def _get_caches(snapshot: Snapshot) -> _SnapshotCaches:
+    return _caches.get(snapshot) or _caches.setdefault(snapshot, _SnapshotCaches(snapshot))
+
+
+def _encode_argument(value: Any) -> int:
+    return _get_address(value) if isinstance(value, np.ndarray) else int(value) % 2**64
+
+
+@dataclass(slots=True)
+class ScanMeter:
+    """The CPU time of some runs' scans. Past a limit, the other runs of a pass continue alone.
+
+    The first run of a pass is charged for reading the columns that it shares with later ones.
+    """
+
+    max_cpu_seconds: float = math.inf
+    # On the monotonic clock.
+    deadline: float = math.inf
+    cpu_seconds: float = 0.0
+
+    def is_exhausted(self) -> bool:
+        """Tell whether the runs' totals may be incomplete."""
+        return self.cpu_seconds >= self.max_cpu_seconds or time.monotonic() >= self.deadline
+
+
+class BoundRun:
+    """One run's arguments, and its totals over the morsels that have been scanned."""
+
+    def __init__(
+        self, statistic: "CompiledStatistic", parameters: Parameters, meter: ScanMeter | None = None
+    ) -> None:
+        self.statistic, self.meter = statistic, meter or ScanMeter()
+        resolver = _get_caches(statistic.snapshot).resolver
+        # The kernels read the tables among these, which a cache may drop.
+        self._inputs = resolver.resolve_inputs(statistic.inputs, parameters)
+        self.partition: Partition = self._inputs[statistic.partition]
+        # By the index of a kernel: its arguments and totals, and their addresses.
+        self._buffers: dict[int, tuple[NDArray[np.uint64], NDArray[np.int64], int, int]] = {}
+
+    def locate_buffers(self, kernel_index: int) -> tuple[int, int]:
+        """Return the addresses of a kernel's arguments and totals."""
+        if kernel_index not in self._buffers:
+            kernel = self.statistic.kernels[kernel_index]
+            words = [_encode_argument(self._inputs[item]) for item in kernel.arguments]
+            arrays = np.array(words, np.uint64), allocate_totals(kernel.total_count)
+            self._buffers[kernel_index] = *arrays, _get_address(arrays[0]), _get_address(arrays[1])
+        return self._buffers[kernel_index][2:]
+
+    def read_values(self) -> NDArray[np.int64]:
+        """Return the exact components so far."""
+        self.locate_buffers(0)
+        kernels = self.statistic.kernels
+        first, *others = (kernels[index].read_values(x[1]) for index, x in self._buffers.items())
+        return sum(others, first)
+
+
+class BoundBatch:
+    """Runs of one statistic on one part of its snapshot. Equal runs are computed once."""
+
+    def __init__(
+        self,
+        statistic: "CompiledStatistic",
+        batch: Sequence[Parameters],
+        part_index: int = 0,
+        part_count: int = 1,
+        meter: ScanMeter | None = None,
+    ) -> None:
+        self._keys = [tuple(sorted(parameters.items())) for parameters in batch]
+        self.runs = {x: BoundRun(statistic, dict(x), meter) for x in dict.fromkeys(self._keys)}
+        self.morsels = list_morsels(len(statistic.snapshot.segments), part_index, part_count)
+
+    def read_values(self) -> list[NDArray[np.int64]]:
+        """Return the exact components of each run."""
+        values = {key: run.read_values() for key, run in self.runs.items()}
+        return [values[key] for key in self._keys]
+
+
+class _ArrayEntries(dict[Hashable, int]):
+    """The entries of %arrays for one tile set, which are valid until a chunk is detached."""
+
+    def __init__(self, snapshot: Snapshot, tile_set: TileSet) -> None:
+        self._tile_set, self._null_codes = tile_set, _get_caches(snapshot).null_codes
+        self._step_counts: dict[str, int] = {}
+
+    def __missing__(self, key: Hashable) -> int:
+        if isinstance(key, StepCount):
+            # It is only complete once all arrays have been read, so it is not stored.
+            return self._step_counts.get(key.table, 0)
+        if isinstance(key, NullCode):
+            return self._null_codes[key]
+        name = key.name if isinstance(key, StoredArray) else str(key)
+        if (array := self._tile_set.arrays.get(name)) is None:
+            raise SnapshotError(f"the tiled array {name} is not in memory")
+        if isinstance(key, StoredArray):
+            count = array.nbytes // key.step_bytes
+            self._step_counts[key.table] = min(self._step_counts.get(key.table, count), count)
+        address = self[key] = _get_address(array)
+        return address
+
+    def encode_entries(self, keys: Sequence[Hashable]) -> NDArray[np.uint64]:
+        """Return the entries of keys. A StepCount holds for all their arrays."""
+        for key in keys:
+            self[key]
+        return np.array([self[key] for key in keys], np.uint64)
+
+
+def _get_blocks(
+    snapshot: Snapshot, tile_set: TileSet, partition: Partition, morsel: Morsel, step_count: int
+) -> NDArray[np.int64]:
+    cache, key = _get_caches(snapshot).block_lists, (partition, morsel, step_count)
+    if not (entry := cache.find_value(key)):
+        blocks = list_blocks(tile_set, partition, morsel, step_count)
+        entry = cache.store_value(key, (np.array(blocks, np.int64),))
+    return entry[0]
+
+
+def _describe_calls(
+    runs: Sequence[BoundRun], tile_set: TileSet, region: str
+) -> Sequence[tuple[BoundRun, tuple[int, ...], NDArray[np.uint64]]]:
+    """Return each call of scan_blocks, with its run and with an array that it refers to."""
+    entries, calls = _ArrayEntries(runs[0].statistic.snapshot, tile_set), []
+    entries.encode_entries([SEEDS_NAME])
+    for run in runs:
+        statistic, min_step_count = run.statistic, 0
+        for index in statistic.list_kernel_indexes(region):
+            kernel = statistic.kernels[index]
+            arrays, scratch = entries.encode_entries(kernel.arrays), get_scratch_address(kernel)
+            pointers = statistic.addresses[index], _get_address(arrays), *run.locate_buffers(index)
+            calls.append((run, (*pointers, scratch, min_step_count, 0), arrays))
+            min_step_count = kernel.max_step_count + 1
+    return calls
+
+
+def _scan_morsel(runs: Sequence[BoundRun], morsel: Morsel, pads_heavy_tiles: bool) -> None:
+    """Add a morsel to runs, which have one snapshot and one partition."""
+    start_time = cpu_time = time.thread_time()
+    statistic, partition = runs[0].statistic, runs[0].partition
+    tile_set = statistic.snapshot.get_tile_set(morsel.segment_index, partition.layout)
+    calls = _describe_calls(runs, tile_set, morsel.region)
+    step_count = SHARED_BLOCK_STEP_COUNT if runs[1:] else _CALL_STEP_COUNT
+    blocks = _get_blocks(statistic.snapshot, tile_set, partition, morsel, step_count)
+    count = max(_CALL_STEP_COUNT // step_count // len(runs), 1)
+    for piece in (blocks[first : first + count] for first in range(0, len(blocks), count)):
+        if not (calls := [call for call in calls if not call[0].meter.is_exhausted()]):
+            break
+        table = np.array([fields for _, fields, _ in calls], np.int64)
+        statistic.scan_blocks(_get_address(table), len(table), _get_address(piece), len(piece))
+        cpu_time = _divide_cpu_time([call[0] for call in calls], table[:, -1].tolist(), cpu_time)
+    if pads_heavy_tiles and morsel.region == "heavy":
+        _pad_heavy_tiles(runs, tile_set, start_time)
+        _divide_cpu_time(runs, [run.statistic.heavy_step_seconds for run in runs], cpu_time)
+
+
+def _divide_cpu_time(runs: Sequence[BoundRun], weights: Sequence[float], cpu_time: float) -> float:
+    """Add this thread's time since cpu_time to runs, in proportion to weights. Return the time.
+
+    The driver's weights are elapsed times, since the clock of CPU time takes a system call.
+    """
+    end_time = time.thread_time()
+    factor = (end_time - cpu_time) / (sum(weights) or 1)
+    for run, weight in zip(runs, weights, strict=True):
+        run.meter.cpu_seconds += factor * weight
+    return end_time
+
+
+def _pad_heavy_tiles(runs: Sequence[BoundRun], tile_set: TileSet, start_time: float) -> None:
+    step_seconds = sum(run.statistic.heavy_step_seconds for run in runs)
+    end_time = start_time + tile_set.get_heavy_capacity() * step_seconds + HEAVY_OVERHEAD_SECONDS
+    while time.thread_time() < end_time:
+        pass
+
+
+def _scan_pairs(pairs: Iterable[tuple[BoundRun, Morsel]], pads_heavy_tiles: bool) -> None:
+    groups: dict[tuple[Snapshot, Partition, Morsel], list[BoundRun]] = {}
+    for run, morsel in pairs:
+        groups.setdefault((run.statistic.snapshot, run.partition, morsel), []).append(run)
+    sizes = (run.statistic.scratch_bytes for runs in groups.values() for run in runs)
+    reserve_scratch(max(sizes, default=mmap.PAGESIZE))
+    for (_, _, morsel), runs in groups.items():
+        if remaining := [run for run in runs if not run.meter.is_exhausted()]:
+            _scan_morsel(remaining, morsel, pads_heavy_tiles)
+
+
+def scan_morsels(
+    runs: Sequence[BoundRun], morsels: Iterable[Morsel], pads_heavy_tiles: bool = False
+) -> None:
+    """Add morsels to runs.
+
+    With pads_heavy_tiles, a heavy morsel takes the CPU time of its public capacity.
+    """
+    _scan_pairs(((run, morsel) for morsel in morsels for run in runs), pads_heavy_tiles)
+
+
+def scan_batches(batches: Sequence[BoundBatch], pads_heavy_tiles: bool = False) -> None:
+    """Add the morsels of each batch to its runs, as scan_morsels does."""
+    pairs = ((run, y) for x in batches for y in x.morsels for run in x.runs.values())
+    _scan_pairs(pairs, pads_heavy_tiles)

@@ -1,0 +1,51 @@
+"""A real worker that gets several scans in one message."""
+
+import asyncio
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from riverbend.owner.compute import tasks
+from riverbend.protocol.documents import RunDocument
+from riverbend.protocol.encoding import decode
+from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
+from tests.owner.test_workers import DATASET, Study, merge_tasks
+
+
+def test_each_scan_of_a_pass_has_its_own_outcome(tmp_path):
+    study = Study(tmp_path)
+    config = Path(study.config_path)
+    lines = [line for line in config.read_text().splitlines() if "compiled_scans" not in line]
+    config.write_text("\n".join(["compiled_scans = true", *lines]))
+    sql = "SELECT {}, count(*) FROM visits GROUP BY 1"
+    interpreted = [study.build_task(sql=sql.format(name)) for name in ("sex", "visit_type")]
+    interpreted = [replace(task, omits_candidates=True) for task in interpreted]
+
+    async def select_compiled_groups(workers, task):
+        request_id = decode(task.runs[0].payload, RunDocument).request_id
+        plan = tasks.PlanStatistic(request_id, DATASET, task.snapshot_id)
+        groups = tuple((await study.run_task(workers, plan)).array_groups)
+        assert groups != task.array_groups
+        return replace(task, array_groups=groups)
+
+    async def check():
+        async with study.run_workers(1) as workers:
+            expected = [(await study.run_task(workers, x)).exact_values for x in interpreted]
+            first, second = [await select_compiled_groups(workers, x) for x in interpreted]
+            scans = [
+                replace(first, runs=[replace(first.runs[0], signature=bytes(64))]),
+                merge_tasks(first, second),
+                replace(first, max_cpu_seconds=0),
+                replace(second, timeout_seconds=0),
+                first,
+                interpreted[0],
+                second,
+            ]
+            replies = workers.call_held_workers([(0, scan) for scan in scans])
+            forged, mixed, *bodies = await asyncio.gather(*replies, return_exceptions=True)
+        assert isinstance(forged, PermissionDeniedError)
+        assert isinstance(mixed, InvalidRequestError)
+        values = [first.decode_reply(body).exact_values for body in bodies]
+        assert values == [b"", b"", expected[0], *expected]
+
+    asyncio.run(check())
