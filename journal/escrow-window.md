@@ -54,3 +54,18 @@ reserve two runs of a hospital that asked for the least reserve.
 The backlog also lowered that rate, because the leader ranked every waiting hold after each pull, reply and commit. It now ranks them only when
 the first one or a new one can proceed. In a loop over `DebitQueue` with 1,200 waiting holds and five events per run, the CPU time per run
 fell from 8.0, 4.4 and 4.5 ms to 1.1, 1.0 and 1.2 ms. That is about a tenth of the best cycle, so the three commits remain the limit. The third failure followed this change.
+
+## A least window replaces the serial mode
+
+An allowance of 0 needed its own measurement at the hospital, its own ranking of holds, three fields in each report and its own admission rule at the hub: about 170 lines.
+It still had four known issues, and three fault tests had been loosened for it. A window of one run was as slow, and had none of that protection.
+
+The window is now at least a hundredth of the budget. Two consecutive batches of a backlog exceed one window, so all runs that a budget can pay for take at most 200 cycles, whatever their size.
+That is 30 s at 150 ms per cycle. A reserve can shrink the window to a fifth, and a slower hub or a shorter deadline can still make runs late, as under the default.
+
+| Option | Why not |
+|---|---|
+| A fixed least epsilon, such as 0.1 | With a large budget it is serial again, for a backlog without a bound. |
+| Refusing a smaller allowance | Stored policies, and a budget that is raised later, need the rule anyway. Programs that set 0 would stop. |
+
+The cost: the fault tests whose budget is a million no longer fill their window with an allowance of 0. The crash test, whose budget is exact, and the simulations still do.

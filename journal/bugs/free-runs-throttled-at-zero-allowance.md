@@ -14,3 +14,5 @@ At a load average near 100, all 1,500 runs were complete, and the slowest took 7
 **What remains.** Such a burst still starts slowly. Many answers for free runs or other datasets [admit more paid runs that allow reuse](paid-runs-admitted-at-free-rate.md) than the estimate allows, until their queue is measured.
 
 **Test.** `test_answers_that_pass_the_serial_estimate_end_its_delay` in `tests/hub/test_admission_control.py`. The slow start is the expected failure of `test_a_burst_of_free_runs_is_admitted_at_once` in `tests/simulation/test_reuse_scenarios.py`.
+
+Release 0.6 ended this with [a least window](../escrow-window.md#a-least-window-replaces-the-serial-mode), and deleted the admission rule.

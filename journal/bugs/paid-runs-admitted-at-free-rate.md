@@ -15,3 +15,5 @@ By itself, that slowed 500 runs without reuse that named a hospital with a budge
 Withholding the rate from them too is the earlier code, which failed 31 of 500 free runs. Asking the hospital first was [rejected](free-runs-queue-behind-fit.md), as it doubles the burst.
 
 **Tests.** `test_charged_runs_are_not_admitted_at_the_rate_of_free_runs`, whose case with reuse is the expected failure, and `test_a_budget_of_zero_delays_no_run` in `tests/hub/test_admission_control.py`.
+
+Release 0.6 ended this with [a least window](../escrow-window.md#a-least-window-replaces-the-serial-mode), and deleted the admission rule.

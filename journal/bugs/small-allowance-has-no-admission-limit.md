@@ -1,6 +1,6 @@
 # An allowance of one run is as serial as 0, but limits no admission
 
-**Found by** an independent model tester of the core. It is open.
+**Found by** an independent model tester of the core. Release 0.6 ended it with [a least window](../escrow-window.md#a-least-window-replaces-the-serial-mode). The rest describes 0.5.
 
 **Symptom.** A hospital with a round trip of 100 ms had an `escrow_allowance` of one run's charge. It missed 188 of 300 runs, for which the other hospital paid 1.88 of its 10. With an allowance of 0, the hub refused 231 without a charge, and none was missed.
 
@@ -16,4 +16,4 @@
 The default window is a twentieth of the budget, so every run above a fortieth would count as serial, and the hub cannot tell which are free. That brings [the throttling of free runs](free-runs-throttled-at-zero-allowance.md) to the default policy, so it was not kept.
 Limiting the rule to allowances that a data owner has set was not built. It would throttle their free runs too, and still leave a window of two or three runs without a limit.
 
-**Test.** `test_an_allowance_of_one_run_gets_only_the_part_of_a_burst_that_it_can_commit` in `tests/simulation/test_escrow_reserve.py` is expected to fail.
+**Test.** `test_an_allowance_of_one_run_counts_as_a_hundredth_of_the_budget` in `tests/simulation/test_escrow_reserve.py`.

@@ -90,7 +90,7 @@ def test_policy_is_set_in_the_console_and_limits_the_cost(
         check_page(owner, "budget-saved", "The new policy is in force")
         budget = colleague.get_budget(DATASET)
         amounts = (budget.limit, budget.request_cap, budget.researcher_cap, budget.escrow_allowance)
-        assert amounts == (20, 3, 4, 0)
+        assert amounts == (20, 3, 4, Decimal("0.2"))
         assert colleague.preview_approval([request])[0].charge == 3
         owner.get_by_label("Researcher's name").fill("Rika")
         owner.get_by_label("Her cap").fill("1.5")

@@ -74,11 +74,11 @@ def _convert_entry(record, dataset, requests):
             requests[request_id] = entry.request
             return history.Integration(request_id=request_id, **common)
         case ledger.PolicyEntry() if entry.dataset == dataset:
-            allowance = entry.policy.escrow_allowance
+            allowance, limit = entry.policy.escrow_allowance, entry.policy.budget
             return history.PolicyChange(
                 year=entry.year,
-                limit=entry.policy.budget,
-                escrow_window=entry.policy.budget // 20 if allowance is None else allowance,
+                limit=limit,
+                escrow_window=limit // 20 if allowance is None else max(allowance, limit // 100),
                 request_cap=entry.policy.request_cap,
                 researcher_cap=entry.policy.researcher_cap,
                 **common,

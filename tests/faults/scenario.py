@@ -30,9 +30,6 @@ CORE_COUNT = len(os.sched_getaffinity(0))
 RUNS_PER_SECOND = 20 if CORE_COUNT >= 8 else 5
 # Longer than any fault of a test, so that no healthy or recovering owner may be excluded.
 LONG_DEADLINE_SECONDS = 120
-# An allowance of 0 takes four consecutive syncs per run, so a slow disk falls behind the load,
-# whose refused runs are retried without limit. This many refused runs keep such a hospital busy.
-_MAX_SERIAL_BACKLOG_COUNT = 50
 _DEFAULT_SETTINGS = {"hospital_count": 2, "researcher_count": 3, "budget": 1_000_000}
 _REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 
@@ -47,9 +44,6 @@ class Scenario:
         self.report = None
 
     async def set_escrow_allowance(self, dataset, allowance):
-        """With an allowance of 0, also limit the refused runs of the load on dataset."""
-        if allowance == 0:
-            self.workload.max_refused_counts[dataset] = _MAX_SERIAL_BACKLOG_COUNT
         client = self.recorder.get_client(self.recorder.get_data_owner(dataset))
         await client.set_policy(dataset, escrow_allowance=allowance)
 

@@ -10,9 +10,6 @@ from tests.faults.scenario import RUNS_PER_SECOND, run_scenario
 QUEUED_RUN_COUNT = 400
 # Keeps each claim unsettled for long enough that the crash falls between the two.
 SYNC_DELAY_SECONDS = 0.2
-# An allowance of 0 takes four consecutive syncs per run, so its deadline needs a disk of a known
-# speed. That case uses pytest's own directory, which CI has in memory, and this time per sync.
-SERIAL_SYNC_SECONDS = 0.005
 
 
 async def queue_runs_until_first_claim(scenario, request_id):
@@ -29,15 +26,11 @@ async def queue_runs_until_first_claim(scenario, request_id):
     return leader, runs
 
 
-@pytest.mark.parametrize(
-    "escrow_allowance", [25, pytest.param(0, marks=pytest.mark.timed)], ids=["window", "no_window"]
-)
+@pytest.mark.parametrize("escrow_allowance", [25, 0], ids=["window", "least_window"])
 async def test_crashes_with_queued_runs_leave_one_debit_and_value_per_run(
-    tmp_path, tmp_path_factory, escrow_allowance
+    tmp_path, escrow_allowance
 ):
-    directory = tmp_path if escrow_allowance else tmp_path_factory.mktemp("no_window")
-    sync_delay_seconds = 0 if escrow_allowance else SERIAL_SYNC_SECONDS
-    async with run_scenario(directory) as scenario:
+    async with run_scenario(tmp_path) as scenario:
         workload, faults, dataset = scenario.workload, scenario.faults, scenario.datasets[0]
         names = faults.list_nodes("hospital-01")
         # Exactly enough, so that a second charge would exclude the owner from some run.
@@ -49,8 +42,8 @@ async def test_crashes_with_queued_runs_leave_one_debit_and_value_per_run(
             for crashes_all_replicas in (False, True):
                 leader, runs = await queue_runs_until_first_claim(scenario, request_id)
                 await (faults.cut_power(*names) if crashes_all_replicas else faults.kill(leader))
-                for name in [*names, *faults.list_nodes("hub")]:
-                    faults.set_disk_faults(name, sync_delay_seconds=sync_delay_seconds)
+                for name in names:
+                    faults.set_disk_faults(name)
                 if crashes_all_replicas:
                     faults.start(*names)
                 await asyncio.gather(*map(workload.execute_run, runs))

@@ -9,9 +9,6 @@ from tests.faults.scenario import RUNS_PER_SECOND, run_scenario
 SYNC_DELAY_SECONDS = 0.1
 
 
-# A hospital with an allowance of 0 must make three commits in a row for each run of the load.
-@pytest.mark.timed
-@pytest.mark.timeout(1800)
 async def test_power_loss_of_a_group_and_of_the_network_loses_nothing(tmp_path):
     async with run_scenario(tmp_path) as scenario:
         workload, faults = scenario.workload, scenario.faults

@@ -75,10 +75,6 @@ class Workload:
         self.author, *self._collaborators = recorder.researchers[:_MAX_RESEARCHER_COUNT]
         self._request_ids, self._authors = [], {}
         self._tasks = set()
-        # generate_load skips a dataset while this many of its runs are retried after an overload.
-        self.max_refused_counts = {}
-        # The datasets of each run, from its first OverloadedError to the end of its submission.
-        self._refused_runs = {}
 
     def start_task(self, coroutine):
         """Run coroutine in the background. wait_for_tasks raises its exception, if any."""
@@ -153,16 +149,9 @@ class Workload:
             deadline_seconds=deadline_seconds or self.deadline_seconds,
         )
 
-    async def _attempt_submission(self, run, address):
-        operation = await self.recorder.submit_run(run, address)
-        if operation.error == "OverloadedError":
-            self._refused_runs[run.id] = run.datasets
-        return operation
-
     async def submit_run(self, run, address=""):
         """Submit run, and wait for its result in the background if it is admitted."""
-        operation = await retry_call(functools.partial(self._attempt_submission, run), address)
-        self._refused_runs.pop(run.id, None)
+        operation = await retry_call(functools.partial(self.recorder.submit_run, run), address)
         if not operation.error:
             self.runs.append(run)
             self.start_task(self.read_result(run))
@@ -205,22 +194,12 @@ class Workload:
         operation = await self.submit_run(run)
         return operation if operation.error else await self.read_result(run)
 
-    def _list_available_datasets(self, datasets):
-        """Return the datasets that max_refused_counts does not exclude from the load."""
-        full_datasets = {
-            dataset
-            for dataset, max_count in self.max_refused_counts.items()
-            if sum(dataset in names for names in self._refused_runs.values()) >= max_count
-        }
-        return [dataset for dataset in datasets if dataset not in full_datasets]
-
-    async def race_decisions(self, kind="reject", datasets=None):
+    async def race_decisions(self, kind="reject"):
         """Send a request's last approval, a decision of kind and a run at once. Return its id.
 
         The two decisions go to different replicas, of one hospital or of two.
         """
-        datasets = datasets or self.datasets
-        datasets = self.random.sample(datasets, min(3, len(datasets)))
+        datasets = self.random.sample(self.datasets, min(3, len(self.datasets)))
         request_id = await self.submit_request(self.build_source(datasets, max_runs=2))
         await self.approve_request(request_id, datasets[1:])
         rival_dataset = self.random.choice(datasets[:2])
@@ -242,8 +221,6 @@ class Workload:
         return request_id
 
     async def _submit_random_run(self, request_id, datasets):
-        if not (datasets := self._list_available_datasets(datasets)):
-            return
         size = self.random.randint(1, len(datasets))
         run = self.plan_run(request_id, self.random.sample(datasets, size))
         # A tenth are also submitted to a second replica, as a retry after a timeout would be.
@@ -271,9 +248,8 @@ class Workload:
 
     async def _race_random_decision(self):
         kind = self.random.choice(["reject", "reject", "revoke", "withdraw"])
-        if datasets := self._list_available_datasets(self.datasets):
-            with contextlib.suppress(RequestRefusedError):
-                await self.race_decisions(kind, datasets)
+        with contextlib.suppress(RequestRefusedError):
+            await self.race_decisions(kind)
 
     async def _repeat_task(self, rate_per_second, function, *arguments):
         while True:

@@ -14,7 +14,6 @@ from riverbend.hub.admission import (
     Undecided,
 )
 from riverbend.node.counts import decrement_count
-from riverbend.protocol.budgets import BudgetStatus, Policy
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.hub_calls import OwnerLoad
 from tests.hub.harness import build_run
@@ -263,83 +262,9 @@ def test_a_run_counts_once_while_its_reply_or_its_hedged_copy_is_outstanding():
     assert hub.assess_run() is None
 
 
-def set_escrow_allowance(monkeypatch, allowance, **fields):
-    budget = BudgetStatus("a/visits", 2027, Policy(escrow_allowance=allowance, **fields))
-    monkeypatch.setattr("riverbend.hub.admission.find_budget", lambda *_: budget)
-
-
-@pytest.mark.parametrize(
-    ("allowance", "open_count", "milliseconds", "is_delayed"),
-    [(0, 59, 250, False), (0, 60, 250, True), (None, 60, 250, False), (0, 7, 60_000, False)],
-)
-def test_an_unmeasured_serial_queue_only_delays_the_runs_of_its_dataset(
-    monkeypatch, allowance, open_count, milliseconds, is_delayed
-):
-    set_escrow_allowance(monkeypatch, allowance)
-    hub = Hub()
-    hub.add_runs(open_count)
-    hub.loads["a"] = OwnerLoad(serial_milliseconds=milliseconds)
-    assert isinstance(hub.assess_run(), Undecided if is_delayed else type(None))
-
-
-def test_a_serial_queue_refuses_no_check_and_states_when_it_has_room(monkeypatch):
-    set_escrow_allowance(monkeypatch, 0)
-    hub = Hub()
-    hub.add_runs(100)
-    hub.loads["a"] = OwnerLoad(serial_run_count=100, serial_milliseconds=250)
-    assert hub.assess_run().retry_after_seconds == pytest.approx(101 * 0.25 - 15, abs=0.1)
-    assert hub.assess_run(deadline_seconds=0.001, is_check=True) is None
-
-
 def test_a_long_queue_delays_no_check_below_the_limit_of_open_runs(hub):
     hub.answer_runs(30, 3)
     assert hub.assess_run(deadline_seconds=0.001) is not None
     assert hub.assess_run(deadline_seconds=0.001, is_check=True) is None
     hub.add_runs(1100)
     assert isinstance(hub.assess_run(is_check=True), OverloadedError)
-
-
-@pytest.mark.parametrize(("answer_count", "is_delayed"), [(4, True), (60, False)])
-def test_answers_that_pass_the_serial_estimate_end_its_delay(monkeypatch, answer_count, is_delayed):
-    set_escrow_allowance(monkeypatch, 0)
-    hub = Hub()
-    hub.add_runs(60)
-    hub.loads["a"] = OwnerLoad(serial_milliseconds=250)
-    assert isinstance(hub.assess_run(), Undecided)
-    hub.answer_runs(answer_count, 0.75)
-    hub.add_runs(150)
-    assert isinstance(hub.assess_run(), Undecided if is_delayed else type(None))
-    hub.now += 10
-    assert isinstance(hub.assess_run(), Undecided)
-
-
-@pytest.mark.parametrize(
-    "allows_reuse",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the hub cannot tell which runs are free"
-            ),
-        ),
-    ],
-)
-def test_charged_runs_are_not_admitted_at_the_rate_of_free_runs(monkeypatch, allows_reuse):
-    set_escrow_allowance(monkeypatch, 0)
-    hub = Hub()
-    hub.loads["a"] = OwnerLoad(serial_milliseconds=250)
-    hub.add_runs(200)
-    hub.assess_run()
-    hub.answer_runs(200, 0.75)
-    # The serial debits of these runs need 37.5 s, and the deadline is 30 s.
-    hub.add_runs(150)
-    assert hub.assess_run(allows_reuse=allows_reuse) is not None
-
-
-def test_a_budget_of_zero_delays_no_run(monkeypatch):
-    set_escrow_allowance(monkeypatch, None, budget=0)
-    hub = Hub()
-    hub.loads["a"] = OwnerLoad(serial_milliseconds=250)
-    hub.add_runs(150)
-    assert hub.assess_run(allows_reuse=False) is None

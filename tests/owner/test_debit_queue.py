@@ -41,7 +41,6 @@ async def submit_holds(hold_count, epsilon, parameters, escrow_allowance=None):
     task, results = asyncio.create_task(queue.commit_batches()), []
     for index in reversed(range(hold_count)):
         hold = replace(owner.build_hold(str(index), epsilon), parameters=parameters)
-        # The interval exceeds the serial delay of 1 s per hold, which would reorder the holds.
         results.insert(0, queue.submit_hold(hold, submitted_at=2 * index, deadline=math.inf))
     yield owner.state, queue, results, batches
     task.cancel()
@@ -68,7 +67,7 @@ def test_verdicts_share_an_entry_with_the_holds_that_they_make_room_for():
     asyncio.run(check())
 
 
-@pytest.mark.parametrize(("escrow_allowance", "epsilon"), [(0, 1), (None, 3 * UNIT)])
+@pytest.mark.parametrize(("escrow_allowance", "epsilon"), [(0, UNIT // 9), (None, 3 * UNIT)])
 def test_a_run_beyond_the_window_is_held_alone(escrow_allowance, epsilon):
     async def check():
         async with submit_holds(3, epsilon, {}, escrow_allowance) as (state, queue, results, _):
@@ -139,7 +138,7 @@ def test_a_backlog_behind_a_full_window_is_ranked_only_when_a_hold_can_proceed()
             hold = batches[0].holds[0]
 
             def submit_hold(**terms):
-                # It ranks before the waiting holds, including its serial delay.
+                # It ranks before the waiting holds.
                 return queue.submit_hold(
                     replace(hold, terms=replace(hold.terms, **terms)), -10, math.inf
                 )
@@ -174,24 +173,3 @@ def test_run_records_are_committed_in_bounded_entries_and_survive_a_failed_commi
             assert max(len(encode(batch)) for batch in batches) < 2**20
 
     asyncio.run(check())
-
-
-def test_an_overdue_serial_backlog_leaves_time_for_another_researcher():
-    async def count_preceding_holds():
-        async with submit_holds(1, 1, {}, 0) as (_, queue, results, batches):
-            await results[0]
-            hold = batches[0].holds[0]
-
-            def submit_hold(run_id, researcher, submitted_at, deadline_seconds):
-                terms = replace(hold.terms, run_id=run_id, researcher=researcher)
-                submitted_at += asyncio.get_running_loop().time()
-                deadline = submitted_at + deadline_seconds
-                return queue.submit_hold(replace(hold, terms=terms), submitted_at, deadline)
-
-            for index in range(100):
-                submit_hold(f"burst-{index}", "first", 0, 120)
-            result = submit_hold("single", "second", 35, 16)
-            return [item.result for item in queue._list_holds()].index(result)
-
-    # The burst has 85 s left, so not all of it has to precede a run with a deadline of 16 s.
-    assert asyncio.run(count_preceding_holds()) < 100

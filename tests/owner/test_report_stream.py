@@ -53,7 +53,7 @@ async def open_stream(window_size):
     state = mock.Mock(debits=SimpleNamespace(outbox={}))
     needs_report = asyncio.Event()
     queue = mock.Mock(needs_report=needs_report, resume_work=needs_report.set, verdicts={})
-    queue.window, queue.measure_serial_queue.return_value = EscrowWindow(state), (0, 0, 0.0)
+    queue.window, queue.is_window_full.return_value = EscrowWindow(state), False
     receipts = mock.Mock(position=0, is_awaited=False, is_behind=lambda: False)
     budgets = [BudgetStatus("a/visits", 2027, Policy())]
     receipts.build_report = lambda session, number, _: Report(session, number, budgets=budgets)

@@ -69,7 +69,8 @@ def are_covered(entries, budget):
 
 
 def _get_window(policy):
-    return policy.budget // 20 if policy.escrow_allowance is None else policy.escrow_allowance
+    allowance = policy.escrow_allowance
+    return policy.budget // 20 if allowance is None else max(allowance, policy.budget // 100)
 
 
 class LedgerModel:

@@ -209,9 +209,8 @@ def test_the_epsilon_of_a_lost_envelope_can_be_spent_again(scenario):
     require_outcome(answers, ["delivered"] * 4)
 
 
-@mark_known_issue("with an allowance of 0, each run takes three commits before the next is debited")
 def test_an_allowance_of_zero_keeps_up_with_twenty_runs_a_second_on_a_slow_hub(scenario):
-    set_budget(scenario, 100)
+    set_budget(scenario, 1000)
     scenario.set_policy(escrow_allowance=0)
     delay_reports(scenario, 0.1)
     run_ids = []
@@ -220,21 +219,6 @@ def test_an_allowance_of_zero_keeps_up_with_twenty_runs_a_second_on_a_slow_hub(s
         scenario.simulation.run_for(0.05)
     scenario.simulation.run_for(10)
     require_outcome(set(map(scenario.get_answer, run_ids)), {"delivered"})
-
-
-def test_an_allowance_of_zero_gets_only_the_runs_that_it_can_commit(scenario):
-    set_budget(scenario, 1000)
-    scenario.set_policy(escrow_allowance=0)
-    delay_reports(scenario, 0.1)
-    run_ids = []
-    for _ in range(300):
-        run_ids += start_runs(scenario, 1, deadline_seconds=10)
-        scenario.simulation.run_for(0.05)
-    admitted_ids = [run_id for run_id in run_ids if run_id in scenario.checker.hub.answers]
-    assert {scenario.wait_for_answer(run_id) for run_id in admitted_ids} == {"delivered"}
-    # The hospital delivers about four runs a second, and is never idle.
-    assert 60 < len(admitted_ids) < len(run_ids)
-    assert scenario.wait_for_answer(*start_runs(scenario, 1, deadline_seconds=1)) == "delivered"
 
 
 def test_a_backlog_at_an_allowance_of_zero_refuses_no_other_researcher(scenario):
@@ -272,16 +256,16 @@ def test_an_old_backlog_at_an_allowance_of_zero_makes_no_admitted_run_late(scena
     assert set(map(scenario.get_answer, backlog_ids + run_ids)) == {"delivered"}
 
 
-def test_an_allowance_of_zero_gets_only_the_part_of_a_sudden_burst_that_it_can_commit(scenario):
-    set_budget(scenario, 1000)
-    delay_reports(scenario, 0.1)
+@pytest.mark.parametrize("run_count", [67, 100, 199, 400])
+def test_an_allowance_of_zero_delivers_a_whole_budget_within_the_default_deadline(
+    scenario, run_count
+):
+    """With 199 runs, each is just too large to share the window."""
+    set_budget(scenario, run_count)
     scenario.set_policy(escrow_allowance=0)
-    assert scenario.execute_run() == "delivered"
-    run_ids = start_runs(scenario, 80, deadline_seconds=10)
-    scenario.simulation.run_for(30)
-    admitted_ids = [run_id for run_id in run_ids if run_id in scenario.checker.hub.answers]
-    assert set(map(scenario.get_answer, admitted_ids)) == {"delivered"}
-    assert len(admitted_ids) >= 15
+    delay_reports(scenario, 0.03)
+    run_ids = start_runs(scenario, run_count, deadline_seconds=30)
+    assert set(map(scenario.wait_for_answer, run_ids)) == {"delivered"}
 
 
 @pytest.mark.parametrize("crashes_all_replicas", [False, True])
@@ -313,13 +297,11 @@ def test_an_allowance_of_zero_delivers_its_queue_in_time_after_a_crash(
     assert set(map(scenario.get_answer, run_ids)) == {"delivered"}
 
 
-@mark_known_issue("admission counts the time of serial debits only under an escrow window of 0")
-def test_an_allowance_of_one_run_gets_only_the_part_of_a_burst_that_it_can_commit(scenario):
+def test_an_allowance_of_one_run_counts_as_a_hundredth_of_the_budget(scenario):
     set_budget(scenario, 1000)
     delay_reports(scenario, 0.1)
     scenario.set_policy(escrow_allowance=scenario.workload.epsilon)
     assert scenario.execute_run() == "delivered"
     run_ids = start_runs(scenario, 60, deadline_seconds=4)
     scenario.simulation.run_for(10)
-    admitted_ids = [run_id for run_id in run_ids if run_id in scenario.checker.hub.answers]
-    require_outcome(set(map(scenario.get_answer, admitted_ids)), {"delivered"})
+    assert set(map(scenario.get_answer, run_ids)) == {"delivered"}

@@ -15,7 +15,6 @@ from tests.simulation.network_scenario import (
     DATASET,
     OWNER,
     has_envelope,
-    mark_known_issue,
     open_scenario,
     require_outcome,
 )
@@ -130,10 +129,7 @@ def test_a_new_day_reaches_the_hubs_balance_and_expires_a_request():
             assert scenario.wait_for_answer(submit_run(scenario)) == "expired"
 
 
-@pytest.mark.parametrize(
-    "escrow_allowance",
-    [None, pytest.param(0, marks=mark_known_issue("the hub cannot tell which runs are free"))],
-)
+@pytest.mark.parametrize("escrow_allowance", [None, 0])
 def test_a_burst_of_free_runs_is_admitted_at_once(scenario, escrow_allowance):
     scenario.set_policy(escrow_allowance=escrow_allowance)
     for replica in scenario.list_replicas():

@@ -197,7 +197,8 @@ def list_debits(
 @click.option(
     "--escrow-allowance",
     metavar="EPSILON",
-    help='The most epsilon in flight to the hub. "default" is a twentieth of the budget.',
+    help="The most epsilon in flight to the hub, at least a hundredth of the budget. "
+    '"default" is a twentieth.',
 )
 @click.option("--request-cap", metavar="EPSILON", help='A cap per year, or "default" for none.')
 @click.option("--researcher-cap", metavar="EPSILON", help='A cap per year, or "default" for none.')

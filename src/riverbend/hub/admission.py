@@ -11,12 +11,10 @@ import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
-from riverbend.hub.reservations import find_budget
 from riverbend.hub.state.commands import Admission
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.reservations import decode_document
 from riverbend.node.counts import decrement_count
-from riverbend.privacy.charges import compute_window
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.errors import OverloadedError
 
@@ -43,8 +41,6 @@ _BACKLOG_SECONDS = 0.25
 # Up to this many runs wait for one owner at one machine, for this long, before any is refused.
 MAX_DELAYED_RUN_COUNT = 300
 _MAX_DELAY_SECONDS = 5.0
-# An owner with an escrow window of 0 needs about this many runs to measure its rate.
-_UNTIMED_SERIAL_RUN_COUNT = 8
 _MIN_RETRY_SECONDS, _DEFAULT_RETRY_SECONDS, _MAX_RETRY_SECONDS = 0.1, 1.0, 60.0
 
 
@@ -65,16 +61,6 @@ class _Measurement:
     first_delay_time: float = math.inf
     # The researcher with the most runs in the queue at the start of the period, and their count.
     largest_backlog: tuple[str, int] = ("", 0)
-
-
-@dataclass(slots=True)
-class _SerialDelay:
-    """A period in which an owner has had more runs than its serial estimate allows."""
-
-    start_time: float
-    # At start_time.
-    answer_count: int
-    last_time: float
 
 
 class Undecided:
@@ -118,7 +104,6 @@ class AdmissionControl:
         self._count_machines = count_machines
         self._is_silent = is_silent
         self._measurements: dict[str, _Measurement] = {}
-        self._serial_delays: dict[str, _SerialDelay] = {}
         self._sample_time = 0.0
         self._backlog_time = -math.inf
         # Proposed but not yet applied admissions.
@@ -179,24 +164,16 @@ class AdmissionControl:
             )
             measurement.retry_time = min(retry_time, now + _MAX_RETRY_SECONDS)
             retry_seconds = round(measurement.retry_time - now, 1)
-        elif rate := overload.runs_per_second:
-            seconds = round(overload.excess_count / rate, 1)
-            retry_seconds = min(max(seconds, _DEFAULT_RETRY_SECONDS), _MAX_RETRY_SECONDS)
         message = f"{overload.cause}; submit the run again in {retry_seconds:g} s"
         return OverloadedError(message, retry_seconds)
 
     def _find_obstacle(self, run: Admission) -> Overload | Undecided | None:
-        config, runs, loads = self._config, self._state.runs, self._state.owner_loads
+        config, runs = self._config, self._state.runs
         own_count = runs.running_counts[run.researcher] + self._researcher_counts[run.researcher]
         if own_count >= config.max_open_runs_per_researcher:
             return Overload(f"{run.researcher} has {own_count} open runs, the limit")
         # Owners share their workers equally among researchers, so this many runs can precede run.
         fair_count = (own_count + 1) * (len(runs.running_counts) + 1)
-        for owner in run.owners:
-            load = loads.get(owner)
-            is_serial = load and load.serial_milliseconds
-            if is_serial and (obstacle := self._assess_serial_queue(owner, fair_count, run)):
-                return obstacle
         free_count = min(config.max_open_runs_per_owner, _TIMED_RUN_COUNT)
         if len(runs.running) + len(self._reserved_runs) < free_count:
             return None
@@ -210,55 +187,6 @@ class AdmissionControl:
             return None
         overload = next((item for item in obstacles if isinstance(item, Overload)), None)
         return overload or next(filter(None, obstacles), None)
-
-    def _assess_serial_queue(
-        self, owner: str, fair_count: int, run: Admission
-    ) -> Overload | Undecided | None:
-        """An escrow window of 0 can make even a few runs late, however fast they are computed."""
-        load = self._state.owner_loads[owner]
-        if self._is_silent(owner):
-            return None
-        open_count = len(self._state.runs.inboxes[owner]) + self._owner_counts[owner]
-        rank = min(open_count + 1, max(fair_count, load.serial_overdue_count))
-        # In a burst, each other machine may have proposed as many runs as this one.
-        max_rank = rank + self._owner_counts[owner] * (self._count_machines() - 1)
-        timely_count = DEADLINE_SHARE * run.deadline_milliseconds / load.serial_milliseconds
-        if max_rank <= timely_count or _is_check(run) or not self._is_serial(owner, run):
-            return None
-        # Far more open runs than it has reported are free, of another dataset or not computed yet.
-        if (rank := min(rank, 2 * load.serial_run_count)) <= timely_count:
-            rate = self._measure_delayed_rate(owner, load.serial_milliseconds / 1000)
-            # That rate is one of free runs, so it does not apply to a run that is always debited.
-            rate = rate if run.allows_reuse else 0.0
-            answered_count = rate * DEADLINE_SHARE * run.deadline_milliseconds / 1000
-            return (
-                Undecided() if max_rank > max(_UNTIMED_SERIAL_RUN_COUNT, answered_count) else None
-            )
-        seconds = rank * load.serial_milliseconds / 1000
-        cause = (
-            f"{owner} has an escrow_allowance of 0, and needs about {seconds:.0f} s for the runs "
-            "before this one"
-        )
-        return Overload(cause, None, rank - timely_count, 1000 / load.serial_milliseconds)
-
-    def _measure_delayed_rate(self, owner: str, serial_seconds: float) -> float:
-        """Return owner's answers per second since runs began to pass its serial estimate.
-
-        Serial debits alone cannot exceed that estimate, and free runs can.
-        """
-        now, answer_count = self._get_time(), self._state.answer_counts[owner]
-        delay = self._serial_delays.get(owner)
-        if delay is None or now - delay.last_time > _PERIOD_SECONDS:
-            delay = self._serial_delays[owner] = _SerialDelay(now, answer_count, now)
-        delay.last_time = now
-        return (answer_count - delay.answer_count) / (now - delay.start_time + serial_seconds)
-
-    def _is_serial(self, owner: str, run: Admission) -> bool:
-        """Tell whether the reported escrow window of run's dataset at owner is 0."""
-        dataset = decode_document(run.signed).datasets[run.owners.index(owner)]
-        budget = find_budget(self._state, dataset)
-        # A budget of 0 has that window too, but its runs are declined without a debit.
-        return bool(budget and budget.policy.budget and not compute_window(budget))
 
     def _assess_owner(
         self, owner: str, open_count: int, own_count: int, fair_count: int, run: Admission

@@ -44,7 +44,7 @@ class Policy(msgspec.Struct, frozen=True):
 
     budget: Count = DEFAULT_BUDGET
     accountant: Literal["basic", "zcdp"] = "basic"
-    # The escrow window. None is a twentieth of the budget.
+    # The escrow window, or a hundredth of the budget if that is more. None is a twentieth.
     escrow_allowance: Count | None = None
     # The most that one request, or one researcher, may spend. None is no cap.
     request_cap: Count | None = None
@@ -118,7 +118,10 @@ class Policy(msgspec.Struct, frozen=True):
 
     def get_escrow_window(self) -> int:
         """Return the most epsilon in envelopes that have been sent and have no verdict."""
-        return self.budget // 20 if self.escrow_allowance is None else self.escrow_allowance
+        if self.escrow_allowance is None:
+            return self.budget // 20
+        # The minimum bounds the round trips of a whole budget. See journal/escrow-window.md.
+        return max(self.escrow_allowance, self.budget // 100)
 
 
 class PrivacyLoss(msgspec.Struct, frozen=True, array_like=True):

@@ -571,11 +571,8 @@ class OwnerLoad(msgspec.Struct, frozen=True, array_like=True, gc=False):
     queue_milliseconds: Count = 0
     # How long the hub usually takes to answer a report, with the link's round trip.
     report_milliseconds: Count = 0
-    # The runs that await their debit under an escrow window of 0, those of them that precede a new
-    # run of any researcher, and the time for each.
-    serial_run_count: Count = 0
-    serial_overdue_count: Count = 0
-    serial_milliseconds: Count = 0
+    # Whether a run awaits room in an escrow window for its debit.
+    is_window_full: bool = False
 
 
 class Report(Call[list[Outcome]], frozen=True):

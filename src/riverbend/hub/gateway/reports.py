@@ -100,8 +100,7 @@ def _is_urgent(value: GroupInput) -> bool:
     if isinstance(value, LoggedReturn):
         return False
     _, report = value
-    # Under a window of 0, the report with an envelope follows no new debit and has no budgets.
-    return report.load.serial_run_count > 0 or any(
+    return report.load.is_window_full or any(
         item.held > item.policy.get_escrow_window() for item in report.budgets
     )
 

@@ -36,10 +36,6 @@ _MAX_BATCH_BYTES = 2**20
 _BATCH_INTERVAL_SHARE, _MAX_BATCH_INTERVAL_SECONDS = 0.25, 0.01
 # A hold also waits for its receipt, and for the envelopes before it.
 _LATENESS_FACTOR = 2.5
-# In a window of 0 a hold takes a whole cycle, however few its bytes. A backlog yields this much per
-# hold to other researchers, while it can still end within the second share of its deadline.
-# The hub admits a backlog of half a deadline, so that is at least the first share.
-_SERIAL_HOLD_SECONDS, _MIN_SERIAL_DELAY_SHARE, _MAX_SERIAL_DELAY_SHARE = 1.0, 0.25, 0.75
 
 
 @dataclass(eq=False, slots=True)
@@ -47,8 +43,6 @@ class _QueuedHold:
     hold: Hold | Resume
     deadline: float
     result: "asyncio.Future[str]"
-    # In a window of 0: the holds of its researcher that waited when it was submitted.
-    backlog_count: int = 0
 
 
 class DebitQueue:
@@ -97,9 +91,6 @@ class DebitQueue:
     ) -> "asyncio.Future[str]":
         """Return the future of its result. Cancelling it withdraws an unproposed hold."""
         queued = _QueuedHold(hold, deadline, asyncio.Future())
-        if not self.window.compute_size(hold.terms.dataset):
-            demands = self._holds.demands.values()
-            queued.backlog_count = sum(item.researcher == hold.terms.researcher for item in demands)
         demand = Demand(submitted_at, hold.terms.researcher, len(encode(hold)))
         self._holds.demands[queued] = demand
         if hold.terms.dataset in self._blocking_holds:
@@ -108,22 +99,6 @@ class DebitQueue:
             self._blocking_holds = {}
         self._is_due.set()
         return queued.result
-
-    def _compute_ranks(self) -> dict[_QueuedHold, float]:
-        """Return the ranks of FairQueue, with the delay of each backlog in a window of 0."""
-        ranks, serial_seconds = self._holds.compute_ranks(), self.window.measure_serial_seconds()
-        # By researcher, the time for a hold and her later ones. They so become due one at a time.
-        remaining_seconds = collections.defaultdict[str, float](float)
-        for queued in reversed([item for item in ranks if item.backlog_count]):
-            terms = queued.hold.terms
-            remaining_seconds[terms.researcher] += serial_seconds.get(terms.dataset, 0.0)
-            deadline_seconds = queued.deadline - self._holds.demands[queued].submitted_at
-            max_delay_seconds = max(
-                deadline_seconds * _MIN_SERIAL_DELAY_SHARE,
-                deadline_seconds * _MAX_SERIAL_DELAY_SHARE - remaining_seconds[terms.researcher],
-            )
-            ranks[queued] += min(queued.backlog_count * _SERIAL_HOLD_SECONDS, max_delay_seconds)
-        return ranks
 
     def add_early_hold(self, hold: Hold) -> None:
         """Propose hold if the escrow window has room before withdraw_early_hold is called."""
@@ -136,6 +111,10 @@ class DebitQueue:
 
     def _has_holds(self) -> bool:
         return bool(self._holds.demands or self._early_holds)
+
+    def is_window_full(self) -> bool:
+        """Tell whether a hold waits for room in an escrow window."""
+        return bool(self._blocking_holds)
 
     def resume_work(self) -> None:
         """Try the waiting holds and the next report, because the hub has answered."""
@@ -216,7 +195,6 @@ class DebitQueue:
             if self._has_holds() and self.can_report():
                 added_charges, self._held_charges = collections.Counter[str](), None
                 holds = self._take_holds(added_charges)
-                self._record_serial_holds(added_charges)
                 early_holds = self._take_early_holds(added_charges)
             is_settlement_due = self._get_time() + TIMER_RESOLUTION_SECONDS >= self._settlement_time
             if holds or early_holds or is_settlement_due:
@@ -259,27 +237,6 @@ class DebitQueue:
                 return taken
         self._blocking_holds = blocking_holds
         return taken
-
-    def _record_serial_holds(self, added_charges: collections.Counter[str]) -> None:
-        for dataset, charge in added_charges.items():
-            if charge and not self.window.compute_size(dataset):
-                has_backlog = any(
-                    item.hold.terms.dataset == dataset for item in self._holds.demands
-                )
-                self.window.record_serial_hold(dataset, self._get_time(), has_backlog)
-
-    def measure_serial_queue(self) -> tuple[int, int, float]:
-        """Return the serial fields of OwnerLoad for the longest queue, the last in seconds."""
-        queues, now = [(0, 0, 0.0)], self._get_time()
-        for dataset, seconds in self.window.measure_serial_seconds().items():
-            items = self._compute_ranks().items()
-            ranks = [rank for queued, rank in items if queued.hold.terms.dataset == dataset]
-            queues.append((len(ranks), sum(rank < now for rank in ranks), seconds))
-        return max(queues)
-
-    def estimate_serial_seconds(self) -> float:
-        """Return the least time per debit in a window of 0: its commit, receipt and envelope."""
-        return self._commit_seconds + self.estimator.estimate_delivery_seconds(0)
 
     def _needs_window(self, hold: Hold | Resume) -> bool:
         """Only a new draw without a debit adds to what one fault can reserve."""
@@ -332,8 +289,7 @@ class DebitQueue:
         """Under overload the oldest runs would all be late, so those that may be come last."""
         now, timely, late = self._get_time(), [], []
         held_byte_count = sum(len(debit.partial) for debit in self._state.debits.outbox.values())
-        ranks = self._compute_ranks()
-        for queued in sorted(ranks, key=ranks.__getitem__):
+        for queued in self._holds.list_items():
             if now >= queued.deadline or queued.result.done():
                 del self._holds.demands[queued]
                 continue

@@ -5,13 +5,9 @@ a restore can also reserve the debits whose envelope has not left. Each kind may
 """
 
 import collections
-import statistics
 
 from riverbend.owner.state.machine import OwnerState
 from riverbend.privacy.charges import compute_window
-
-# The median of this many intervals ignores a pause.
-_INTERVAL_COUNT = 5
 
 
 class EscrowWindow:
@@ -21,30 +17,6 @@ class EscrowWindow:
         self._state = state
         # The charges of the first envelopes in outstanding reports, by dataset.
         self.sent_charges = collections.Counter[str]()
-        # By dataset with a window of 0: when its last debit was proposed while another waited, and
-        # the latest intervals from such a time to the next proposal.
-        self._backlog_times: dict[str, float] = {}
-        self._intervals: dict[str, collections.deque[float]] = {}
-
-    def record_serial_hold(self, dataset: str, now: float, has_backlog: bool) -> None:
-        """Note the proposal of a debit under a window of 0."""
-        if dataset in self._backlog_times:
-            intervals = self._intervals.setdefault(
-                dataset, collections.deque(maxlen=_INTERVAL_COUNT)
-            )
-            intervals.append(now - self._backlog_times.pop(dataset))
-        if has_backlog:
-            self._backlog_times[dataset] = now
-        else:
-            self._intervals.pop(dataset, None)
-
-    def measure_serial_seconds(self) -> dict[str, float]:
-        """Return the time per debit of each dataset with a window of 0 and a lasting backlog."""
-        return {
-            dataset: statistics.median(intervals)
-            for dataset, intervals in self._intervals.items()
-            if len(intervals) == _INTERVAL_COUNT and not self.compute_size(dataset)
-        }
 
     def compute_size(self, dataset: str) -> int:
         """Return the most charges that may be in flight, which also bounds the unsent ones."""

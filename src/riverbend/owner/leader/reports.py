@@ -17,8 +17,6 @@ from riverbend.owner.leader.receipts import ReceiptBuilder
 from riverbend.owner.leader.uploads import EnvelopeUploader
 from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
-from riverbend.privacy.charges import compute_window
-from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.hub_calls import REPORT_INTERVAL_SECONDS, Answer, Outcome, OwnerLoad, Report
 from riverbend.system.errors import UnavailableError
 from riverbend.system.timers import TIMER_RESOLUTION_SECONDS, Timer
@@ -64,8 +62,6 @@ class ReportStream:
     # Returns RunTerms.day.
     get_latest_day: Callable[[], int] = lambda: 0
     _reported_version: int = 0
-    # The reported datasets with an escrow window of 0.
-    _serial_datasets: set[str] = field(default_factory=set)
     _declines: list[Answer] = field(default_factory=list)
     # The debits of the outstanding reports.
     _claimed_positions: set[int] = field(default_factory=set)
@@ -135,29 +131,13 @@ class ReportStream:
             self.request_heartbeat()
         self.start_heartbeats()
 
-    def _measure_load(self, now: float, budgets: list[BudgetStatus]) -> OwnerLoad:
-        """budgets are those of the report that gets the result."""
-        for budget in budgets:
-            if compute_window(budget):
-                self._serial_datasets.discard(budget.dataset)
-            elif budget.dataset not in self._serial_datasets:
-                self._serial_datasets.add(budget.dataset)
-                self._load_time = -math.inf
+    def _measure_load(self, now: float) -> OwnerLoad:
         if now >= self._load_time + _LOAD_INTERVAL_SECONDS:
             run_count, queue_seconds = self.measure_queue()
-            serial_count, overdue_count, serial_seconds = self._queue.measure_serial_queue()
-            if self._serial_datasets and not serial_seconds:
-                serial_seconds = self._queue.estimate_serial_seconds()
-            self._load = OwnerLoad(
-                run_count,
-                round(queue_seconds * 1000),
-                round(self._estimator.report_seconds * 1000),
-                serial_count,
-                overdue_count,
-                round(serial_seconds * 1000),
-            )
+            report_milliseconds = round(self._estimator.report_seconds * 1000)
+            self._load = OwnerLoad(run_count, round(queue_seconds * 1000), report_milliseconds)
             self._load_time = now
-        return self._load
+        return replace(self._load, is_window_full=self._queue.is_window_full())
 
     async def send_reports(self) -> None:
         """Send whatever is new, until cancelled."""
@@ -202,7 +182,7 @@ class ReportStream:
             and self.records_version == self._reported_version
         ):
             return False
-        load, version = self._measure_load(now, report.budgets), self.records_version
+        load, version = self._measure_load(now), self.records_version
         report = replace(report, answers=self._declines, records_version=version, load=load)
         self._report_time, self._is_heartbeat_due = now, False
         self._declines, self._reported_version = [], self.records_version
