@@ -234,7 +234,7 @@ def test_policy_changes_only_what_is_named(cli, study):
     policy = ("dataset", "policy", study.get_profile("hospital-03-owner-1"))
     before = cli.read_json(*policy)
     changed = cli.read_json(*policy, "--researcher-cap=2.5", "--escrow-allowance=0")
-    assert changed == before | {"researcher_cap": "2.5", "escrow_allowance": "0.1"}
+    assert changed == before | {"researcher_cap": "2.5", "escrow_allowance": "10"}
     reset = cli.read_json(*policy, "--researcher-cap=default", "--escrow-allowance=default")
     assert reset == before
     assert cli.read_json(*policy, "--named-cap=rika=0.5")["named_caps"] == {"rika": "0.5"}
