@@ -19,6 +19,12 @@ Step = Literal[
     "received",
     "admitted",
     "closed",
+    # At a gateway: a pull's reply has the run; an envelope has arrived; its blob is synced; its
+    # claim is committed.
+    "offered",
+    "reported",
+    "stored",
+    "claimed",
     # At a hospital: the run has arrived from the hub.
     "pulled",
     # A job has been sent to a worker; the worker has replied; the worker may take another job.
@@ -44,6 +50,7 @@ class StepRecord(msgspec.Struct, array_like=True, gc=False):
     unix_time: float
     step: Step
     run_ids: list[str]
+    # At a gateway: batch_period_seconds.
     # For a job: job_id at each step, worker_count at its start, and cpu_seconds and scan_seconds.
     measurements: dict[str, float]
 

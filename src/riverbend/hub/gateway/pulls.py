@@ -19,6 +19,7 @@ from riverbend.protocol.closures import DELIVERED
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.network_records import NetworkRecords
+from riverbend.system.tracing import record_step
 from riverbend.transport.identity import Identity
 
 # A stream that has had no pull for this long is dropped: its owner uses another gateway.
@@ -188,6 +189,7 @@ class PullStreams:
     ) -> hub_calls.Work:
         now, previous_sequence = self._loop.time(), stream.sent_sequence
         page, deferred = _select_runs(stream, call, now) if stream.is_synced else ([], [])
+        record_step("offered", (_announce_run(run, now).run_id for run in page))
         runs = [
             hub_calls.OpenRun(
                 run.sequence,

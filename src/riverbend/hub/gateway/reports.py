@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 
 from msgspec.structs import replace
 
@@ -29,6 +29,7 @@ from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.hub_calls import Answer, Outcome, Report
 from riverbend.protocol.uploads import UploadSlice
 from riverbend.system.errors import RiverbendError, UnavailableError
+from riverbend.system.tracing import record_step
 from riverbend.transport.identity import Identity
 
 _MAX_RECEIPTS_PER_PAGE = 1000
@@ -92,6 +93,12 @@ def pack_input(builder: BlobBuilder, value: GroupInput) -> LoggedReport | Logged
     return replace(value, runs=runs)
 
 
+def _iterate_claimed_ids(values: Iterable[GroupInput]) -> Iterator[str]:
+    for value in values:
+        if not isinstance(value, LoggedReturn):
+            yield from (answer.run_id for answer in value[1].answers if answer.partial)
+
+
 def _is_urgent(value: GroupInput) -> bool:
     """Return whether an owner has more debits, held or queued, than its escrow window lets it send.
 
@@ -126,7 +133,13 @@ class ReportApi:
         """Answer Report."""
         owner = caller.group
         answers = [self._uploads.resolve_answer(owner, answer) for answer in call.answers]
-        outcomes = await self.commit_input((owner, replace(call, answers=answers)))
+        value, period_seconds = (
+            (owner, replace(call, answers=answers)),
+            self._reports.period_seconds,
+        )
+        record_step("reported", _iterate_claimed_ids([value]), batch_period_seconds=period_seconds)
+        outcomes = await self.commit_input(value)
+        record_step("claimed", _iterate_claimed_ids([value]))
         self._uploads.delete_uploads(owner, call.answers)
         return outcomes
 
@@ -155,6 +168,7 @@ class ReportApi:
         builder = self._store.create_builder(may_extend=True)
         reports = [pack_input(builder, value) for value in batch]
         blob = await self._store.write_chunk(builder) if builder.item_count else None
+        record_step("stored", _iterate_claimed_ids(batch))
         group = ReportGroup(blob, reports, builder.item_count)
         commit = asyncio.create_task(self._commit_group(group))
         return [(commit, index) for index in range(len(batch))]
