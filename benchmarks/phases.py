@@ -17,7 +17,8 @@ from pathlib import Path
 from benchmarks.latency import compute_percentile, describe_durations
 from benchmarks.load import Outcome
 from benchmarks.recording import MachineRecording
-from benchmarks.traces import Trace, load_trace, measure_increase
+from benchmarks.rounds import describe_rounds, list_round_lines
+from benchmarks.traces import Job, Trace, load_trace, measure_increase
 from riverbend.protocol.documents import get_owner
 from riverbend.system.configuration import HUB_GROUP
 
@@ -92,6 +93,9 @@ class BurstTable:
             f"  workers: {_describe_shares(worker_seconds)}",
             f"  partials wait in: {self._describe_waits()}",
             self._describe_costs(),
+            *describe_rounds(
+                "rounds", [j for name in self._partials for j in self.list_jobs(name)]
+            ),
             *self._describe_last_hospitals(),
         ]
 
@@ -223,10 +227,14 @@ class BurstTable:
                 seconds[name] += max(min(end_time, self._end_time) - start_time, 0)
         return _describe_shares(seconds)
 
-    def _sum_scan_seconds(self, hospital: str) -> float:
+    def list_jobs(self, hospital: str) -> list[Job]:
+        """Return the rounds that a hospital started during the burst, in that order."""
         jobs, end_time = self._trace.jobs[hospital], self._finish_times.get(hospital, 0)
         jobs = [job for job in jobs if self._start_time <= job.times["started"] <= end_time]
-        return sum(job.measurements.get("cpu_seconds", 0) for job in jobs)
+        return sorted(jobs, key=lambda job: job.times["started"])
+
+    def _sum_scan_seconds(self, hospital: str) -> float:
+        return sum(job.measurements.get("cpu_seconds", 0) for job in self.list_jobs(hospital))
 
     def _measure_counter(self, name_suffix: str, end_time: float) -> float:
         interval = self._start_time, end_time
@@ -271,6 +279,10 @@ class BurstTable:
                 f"{name} {interval[1] - interval[0]:.2f} s"
             )
             yield f"    workers: {_describe_shares(self._sum_worker_seconds([hospital], end_time))}"
+            jobs = self.list_jobs(hospital)
+            for node in sorted({job.node for job in jobs}):
+                name = f"    {node.rpartition('-')[2]}{' leader' * (node in leaders)}"
+                yield from describe_rounds(name, [job for job in jobs if job.node == node])
 
 
 def _describe_stolen_time(trace: Trace, outcomes: Sequence[Outcome]) -> str:
@@ -289,8 +301,10 @@ def _describe_stolen_time(trace: Trace, outcomes: Sequence[Outcome]) -> str:
     )
 
 
-def print_tables(directory: Path, omitted_statistics: Sequence[str] = ()) -> None:
-    """Print the waits and the table of each burst that is recorded below directory."""
+def print_tables(
+    directory: Path, omitted_statistics: Sequence[str] = (), hospitals: Sequence[str] = ()
+) -> None:
+    """Print the waits and table of each burst below directory, and each round of hospitals."""
     trace = load_trace(directory)
     if not trace.bursts:
         sys.exit(f"{directory} has no bursts/ directory with a burst")
@@ -305,7 +319,9 @@ def print_tables(directory: Path, omitted_statistics: Sequence[str] = ()) -> Non
             print(f"{len(complete_waits)} complete runs, {describe_durations(complete_waits)}")
         if trace.machines:
             print(_describe_stolen_time(trace, outcomes))
-        for line in BurstTable(trace, outcomes).list_lines():
+        table = BurstTable(trace, outcomes)
+        rounds = (list_round_lines(table.list_jobs(hospital)) for hospital in hospitals)
+        for line in itertools.chain(table.list_lines(), *rounds):
             print(line)
 
 
@@ -316,8 +332,11 @@ def main(argument_list: Sequence[str] | None = None) -> None:
     parser.add_argument(
         "--omit", nargs="+", default=[], metavar="STATISTIC", help="do not count these runs' waits"
     )
+    parser.add_argument(
+        "--rounds", nargs="+", default=[], metavar="HOSPITAL", help="also list each of their rounds"
+    )
     arguments = parser.parse_args(argument_list)
-    print_tables(arguments.directory, arguments.omit)
+    print_tables(arguments.directory, arguments.omit, arguments.rounds)
 
 
 if __name__ == "__main__":

@@ -55,6 +55,7 @@ class Job:
     node: str = ""
     times: dict[str, float] = field(default_factory=dict)
     measurements: dict[str, float] = field(default_factory=dict)
+    run_count: int = 0
 
 
 @dataclass
@@ -90,7 +91,7 @@ class Trace:
                 if step == "started":
                     self.jobs[group].append(open_jobs.setdefault(job_id, Job(node)))
                 if job := (open_jobs.pop if step == "freed" else open_jobs.get)(job_id, None):
-                    job.times[step] = unix_time
+                    job.times[step], job.run_count = unix_time, len(record.run_ids)
                     job.measurements |= record.measurements
             for run_id in record.run_ids:
                 times = self.step_times[run_id, group]

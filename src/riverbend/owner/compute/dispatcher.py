@@ -103,6 +103,10 @@ class Dispatcher(abc.ABC, Generic[_Statistic]):
         """Return the least time of one run at an idle hospital, from public and noised values."""
 
     @abc.abstractmethod
+    def estimate_worker_seconds(self, statistic: _Statistic) -> float:
+        """Return for how long one more run of a backlog holds a worker."""
+
+    @abc.abstractmethod
     def get_stall_seconds(self) -> float:
         """Return how long pending work has made no progress."""
 

@@ -116,6 +116,19 @@ class ComputeDriver:
             return math.inf
         return self.get_queue_age_seconds() + self._dispatcher.estimate_run_seconds(plan.statistic)
 
+    def estimate_worker_seconds(self, request_id: str, dataset: str) -> float | None:
+        """Return for how long one more run of a backlog holds a worker, or None without a plan.
+
+        It rests on public and noised values only.
+        """
+        digest = self._code.get_request(request_id, dataset).code_digest
+        plan = self._plans.get(self._build_key(dataset, digest))
+        return self._dispatcher.estimate_worker_seconds(plan.statistic) if plan else None
+
+    def count_workers(self) -> int:
+        """Return the number of workers on all running replicas, but at least 1."""
+        return max(len(self._snapshot_ids), 1)
+
     def _build_key(self, dataset: str, digest: bytes, snapshot_id: str = "") -> StatisticKey:
         """Return the key for snapshot_id, which by default is that of the current import."""
         entry, year = self._state.governance.datasets[dataset], self._state.budgets.year

@@ -109,6 +109,10 @@ class PaddedDispatcher(Dispatcher[PaddedStatistic]):
         """See Dispatcher."""
         return statistic.get_padded_duration(1, max(len(self._schedule.workers), 1))
 
+    def estimate_worker_seconds(self, statistic: PaddedStatistic) -> float:
+        """See Dispatcher."""
+        return statistic.get_padded_duration(1, 1)
+
     def get_stall_seconds(self) -> float:
         """See Dispatcher."""
         return self._scheduler.get_stall_seconds(self._loop.time())

@@ -152,6 +152,10 @@ class RoundDispatcher(Dispatcher[Statistic]):
         worker_count = self._scheduler.queue.count_workers()
         return estimate_delay_seconds(statistic) + statistic.cost.seconds / worker_count
 
+    def estimate_worker_seconds(self, statistic: Statistic) -> float:
+        """See Dispatcher."""
+        return self._scheduler.estimate_worker_seconds(statistic)
+
     def get_stall_seconds(self) -> float:
         """See Dispatcher."""
         return self._scheduler.get_stall_seconds(self._loop.time())
