@@ -90,14 +90,15 @@ class ColumnSummaries:
         if bounds and column.type.kind != "text" and column.name not in self.noised_rank_names:
             arrays = [values.copy() for _ in range(3)]
             for rows, origin, share in self._split_rows(column, table):
-                limits = self._find_limits(column, origin)
-                estimates = np.clip(values[rows], *limits)
+                low, high = self._find_limits(column, origin)
+                # np.clip has no loop for the EXACT_DTYPE of Windows and macOS.
+                estimates = np.minimum(np.maximum(values[rows], low), high)
                 own_bounds = bounds if len(rows) == len(values) else bounds.take_rows(rows)
                 lows, highs = self._compute_intervals(column, origin, estimates, own_bounds, share)
                 parts = estimates, np.fmin(lows, estimates), np.fmax(highs, estimates)
                 for array, part in zip(arrays, parts, strict=True):
                     # Adding 0 turns -0.0 into 0.0.
-                    array[rows] = np.clip(part, *limits) + 0
+                    array[rows] = np.minimum(np.maximum(part, low), high) + 0
         return ResultColumn(
             *(self._evaluator.decode_values(array[order, 0], column.type) for array in arrays)
         )

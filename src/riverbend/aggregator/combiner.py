@@ -53,6 +53,9 @@ class Combiner:
 
     def fork_child(self) -> None:
         """Fork a child, unless that is unsafe or gains nothing. close() must follow."""
+        # The system libraries of macOS are not safe in a forked child.
+        if sys.platform != "linux" or not hasattr(os, "fork"):
+            return
         if count_cores() < 2 or "numpy" in sys.modules or threading.active_count() > 1:
             return
         self._connection, child_connection = socket.socketpair()

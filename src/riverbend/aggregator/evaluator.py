@@ -2,7 +2,7 @@
 
 A column of estimates is a float array of width 1. Values are in the representation of their type,
 except that text is an index into the evaluator's string table. NaN is NULL. Public integers and
-decimals are long doubles, which on Linux hold every 64-bit integer.
+decimals have EXACT_DTYPE, which holds every 64-bit integer.
 """
 
 import functools
@@ -22,8 +22,8 @@ from riverbend.aggregator.bounds import (
     select_bounds,
 )
 from riverbend.aggregator.ranges import Flags, Floats, Indexes, take_or_null
+from riverbend.engine.double_functions import PORTABLE_FUNCTIONS, apply_double_function
 from riverbend.engine.scalars.arrays import Array, evaluate_operation
-from riverbend.engine.vectors import DOUBLE_FUNCTIONS, apply_double_function
 from riverbend.model.expressions import (
     MAX_DATE,
     MIN_DATE,
@@ -46,6 +46,18 @@ from riverbend.model.statistic import ParameterValue
 # Limits the memory of the intermediate bounds of an expression.
 _BATCH_ROW_COUNT = 2_048
 ZERO_SUFFIX = "/0"
+
+
+def _choose_exact_dtype() -> np.dtype[np.floating]:
+    """A long double is only a double on Windows and on Apple silicon."""
+    if np.finfo(np.longdouble).nmant >= 63:
+        return np.dtype(np.longdouble)
+    from numpy_quaddtype import QuadPrecDType
+
+    return np.dtype(QuadPrecDType())
+
+
+EXACT_DTYPE = _choose_exact_dtype()
 
 
 @dataclass(frozen=True)
@@ -151,7 +163,7 @@ def _apply_logic(operation: Operation, arguments: Sequence[Floats]) -> Floats:
 
 # Noised estimates are doubles whatever their type, so they have the engine's functions of doubles.
 _ARITHMETIC: dict[str, Callable[..., Floats]] = {
-    **{name: functools.partial(apply_double_function, name) for name in DOUBLE_FUNCTIONS},
+    **{name: functools.partial(apply_double_function, name) for name in PORTABLE_FUNCTIONS},
     "integer_divide": lambda left, right: np.trunc(apply_double_function("divide", left, right)),
     "modulo": np.fmod,
     "remainder": np.fmod,
@@ -171,8 +183,8 @@ _ORDERING_OPERATORS = {"less", "less_equal", "greater", "greater_equal", "least"
 
 
 def _cast_values(values: Floats, source: ValueType, target: ValueType) -> Floats:
-    if values.dtype == np.longdouble and {source.kind, target.kind} <= set(_EXACT_KINDS):
-        factor = np.longdouble(10 ** abs(target.scale - source.scale))
+    if values.dtype == EXACT_DTYPE and {source.kind, target.kind} <= set(_EXACT_KINDS):
+        factor = np.array(10 ** abs(target.scale - source.scale), EXACT_DTYPE)
         if target.scale >= source.scale:
             return values * factor
         return _EXACT_ARITHMETIC["integer_divide"](values + np.sign(values) * factor / 2, factor)
@@ -193,7 +205,7 @@ def _round_values(values: Floats) -> Floats:
 
 def _apply_arithmetic(name: str, arguments: Sequence[Floats], value_type: ValueType) -> Floats:
     is_exact = value_type.kind in _EXACT_KINDS and name in _EXACT_ARITHMETIC
-    if is_exact and all(item.dtype == np.longdouble for item in arguments):
+    if is_exact and all(item.dtype == EXACT_DTYPE for item in arguments):
         return _EXACT_ARITHMETIC[name](*arguments)
     return _ARITHMETIC[name](*(item.astype(np.float64) for item in arguments))
 
@@ -278,8 +290,8 @@ class Evaluator:
             for value in values
         ]
         is_double = any(isinstance(number, float) for number in numbers)
-        dtype: type[np.floating] = np.float64 if is_double else np.longdouble
-        return np.array(numbers, dtype).reshape(-1, 1)
+        filled = [math.nan if number is None else number for number in numbers]
+        return np.array(filled, np.float64 if is_double else EXACT_DTYPE).reshape(-1, 1)
 
     def decode_values(self, values: Floats, value_type: ValueType) -> list[Value]:
         """Return a one-dimensional array in the representation of value_type."""

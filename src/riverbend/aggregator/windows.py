@@ -26,7 +26,7 @@ from riverbend.aggregator.empty_cells import (
     mask_empty_groups,
     nullify_sum,
 )
-from riverbend.aggregator.evaluator import Evaluator, Table
+from riverbend.aggregator.evaluator import EXACT_DTYPE, Evaluator, Table
 from riverbend.aggregator.implied_ranges import (
     clip_enclosures,
     estimate_variances,
@@ -64,7 +64,7 @@ def _aggregate_ranges(
     if item.condition is not None:
         mask = mask & (evaluator.evaluate_column(item.condition, table) == 1)
     if item.argument is None:
-        return count_ranges(mask, starts, ends).astype(np.longdouble)
+        return count_ranges(mask, starts, ends).astype(EXACT_DTYPE)
     values = evaluator.evaluate_column(item.argument, table)
     if item.function in ("first", "last"):
         order_by = item.order_by if isinstance(item, Aggregate) else ()
@@ -340,7 +340,7 @@ class _SortedWindow:
             case _:
                 starts, ends = self.find_frames(item)
                 return _aggregate_ranges(self._evaluator, item, self._table, starts, ends, mask)
-        return np.asarray(ranks + 1, np.longdouble)[:, None]
+        return np.asarray(ranks + 1, EXACT_DTYPE)[:, None]
 
     def find_frames(self, item: WindowFunction) -> tuple[Indexes, Indexes]:
         """Return the start and exclusive end of the sorted rows that item reads for each row."""
@@ -350,7 +350,7 @@ class _SortedWindow:
 
     def _evaluate_offset(self, offset: Expression) -> int:
         value = self._evaluator.evaluate_estimate(offset, Table(1, {}))[0]
-        return int(np.clip(value, -(2**53), 2**53))
+        return int(min(max(value, -(2**53)), 2**53))
 
     def _find_frame_boundary(
         self, frame: Frame, offset: Expression | None, *, is_end: bool

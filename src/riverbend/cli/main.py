@@ -26,6 +26,7 @@ from riverbend.system.errors import (
     RiverbendError,
     UnavailableError,
 )
+from riverbend.system.installation import require_kernels
 
 COMMANDS = {
     "demo": "Run one study on a temporary cluster.",
@@ -46,6 +47,8 @@ COMMANDS = {
     "node": "Configure, check, run, back up and restore a replica.",
     "group": "Show and change the replicas of a hospital or the hub.",
 }
+# These start or open nodes, and import modules that exist only on Linux.
+NODE_COMMANDS = ("demo", "cluster", "node")
 _GC_THRESHOLD = 200_000
 # Exit code 2 is a usage error, and 1 is any other failure.
 _EXIT_CODES: dict[type[Exception], int] = {
@@ -71,6 +74,8 @@ def create_app(selected_name: str) -> click.Group:
     for name, summary in COMMANDS.items():
         command = click.Command(name)
         if name == selected_name:
+            if name in NODE_COMMANDS:
+                require_kernels(f"`riverbend {name}`")
             command = importlib.import_module(f"riverbend.cli.{name.replace('-', '_')}").command
         command.help, command.short_help = command.help or summary, summary
         app.add_command(command, name)
@@ -103,7 +108,10 @@ def _handle_unraisable(unraisable: "sys.UnraisableHookArgs") -> None:
         # An exception within this hook would be discarded too.
         while hook_frame in dict(traceback.walk_stack(sys._current_frames()[thread_id])):
             time.sleep(0.01)
-        signal.pthread_kill(thread_id, number)
+        if hasattr(signal, "pthread_kill"):
+            signal.pthread_kill(thread_id, number)
+        else:
+            signal.raise_signal(number)
 
     if unraisable.exc_type in (KeyboardInterrupt, SystemExit):
         number = signal.SIGINT if unraisable.exc_type is KeyboardInterrupt else signal.SIGTERM
@@ -115,7 +123,8 @@ def _handle_unraisable(unraisable: "sys.UnraisableHookArgs") -> None:
 def _exit_on_signal(signal_number: int, _frame: object) -> None:
     """Raise SystemExit, so that a command deletes its temporary files and stops its children."""
     # A closed terminal sends SIGHUP twice: from the shell, and from the kernel.
-    signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    if hasattr(signal, "SIGHUP"):
+        signal.signal(signal.SIGHUP, signal.SIG_IGN)
     sys.exit(128 + signal_number)
 
 
@@ -127,8 +136,8 @@ def main() -> None:
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")
     signal.signal(signal.SIGTERM, _exit_on_signal)
-    # nohup has set SIG_IGN.
-    if signal.getsignal(signal.SIGHUP) is not signal.SIG_IGN:
+    # Windows has no SIGHUP, and nohup has set SIG_IGN.
+    if hasattr(signal, "SIGHUP") and signal.getsignal(signal.SIGHUP) is not signal.SIG_IGN:
         signal.signal(signal.SIGHUP, _exit_on_signal)
     sys.unraisablehook = _handle_unraisable
     # Importing NumPy would otherwise start one spinning thread per core, and no command uses BLAS.

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Literal
 
 import msgspec
 
+from riverbend.client.synthetic_execution import create_executor
 from riverbend.model.expressions import BOOLEAN, Constant, Expression, Operation, Operator
 from riverbend.model.release import CellTable, Component
 from riverbend.model.statistic import ParameterValue
@@ -48,11 +49,10 @@ def execute_count(
     plan: Plan, snapshot: "Snapshot", parameters: Mapping[str, ParameterValue], count: Aggregation
 ) -> int:
     """Return the total over all cells of count, which build_count made from a part of plan."""
-    from riverbend.engine.executor import prepare_statistic
 
     release = msgspec.structs.replace(plan.release, tables=(count.table,))
     count_plan = msgspec.structs.replace(plan, aggregations=(count,), release=release)
-    total = int(prepare_statistic(count_plan, snapshot).execute(parameters).sum())
+    total = int(create_executor(count_plan, snapshot).execute(parameters).sum())
     return total // count.table.components[0].exact_unit
 
 

@@ -19,6 +19,7 @@ from riverbend.client.cutoffs import Cutoff, count_cutoffs
 from riverbend.client.models import Dataset
 from riverbend.client.result_table import list_estimate_blocks
 from riverbend.client.reviews import add_other_warnings, review_statistic
+from riverbend.client.synthetic_execution import create_executor
 from riverbend.model.catalog_columns import map_catalog_columns
 from riverbend.model.design import CohortSize
 from riverbend.model.epsilon import to_decimal
@@ -248,7 +249,6 @@ def dry_run_draft(
     """Run draft on row_count synthetic rows. An omitted parameter takes its first value."""
     from riverbend.client.estimator_checks import LocalResult
     from riverbend.client.synthetic_checks import open_synthetic_snapshot
-    from riverbend.engine.executor import prepare_statistic
     from riverbend.privacy.noise import add_noise
     from riverbend.privacy.sampler import KEY_BYTES
     from riverbend.query.compiler import compile_statistic
@@ -262,9 +262,9 @@ def dry_run_draft(
         DryRun, row_count=row_count, dataset_count=len(draft.datasets), parameters=encoded
     )
     with open_synthetic_snapshot(schema, row_count) as snapshot:
-        prepared = prepare_statistic(plan, snapshot)
+        prepared = create_executor(plan, snapshot)
         if draft.statistic.model:
-            fit = model_checks.dry_run_model(draft, prepared, encoded)
+            fit = model_checks.dry_run_model(draft, plan.release, prepared, encoded)
             return create_dry_run(
                 columns=fit.columns,
                 rows=fit.rows,

@@ -25,7 +25,7 @@ if TYPE_CHECKING:
     import numpy
     from numpy.typing import NDArray
 
-    from riverbend.engine.executor import PreparedStatistic
+    from riverbend.client.synthetic_execution import PlanExecutor
     from riverbend.inference.estimates import Estimates
 
 _FAMILY_DESCRIPTIONS = {
@@ -113,7 +113,10 @@ def estimate_needed_size(draft: RequestDraft, release: ReleaseSpec) -> CohortSiz
 
 
 def dry_run_model(
-    draft: RequestDraft, prepared: "PreparedStatistic", parameters: Mapping[str, object]
+    draft: RequestDraft,
+    release: ReleaseSpec,
+    prepared: "PlanExecutor",
+    parameters: Mapping[str, object],
 ) -> "Estimates":
     """Return the coefficients of a fit in which every dataset has the rows of prepared."""
     from riverbend.inference.coefficients import tabulate_coefficients
@@ -126,5 +129,5 @@ def dry_run_model(
         encoded = encode_parameters(domains, {**parameters, **values, FIT_ID: "0", FIT_ROUND: 1})
         return prepared.execute(decode_parameters(domains, encoded)) * count
 
-    estimate = simulate_fit(statistic, prepared.plan.release, compute_totals, draft.epsilon, count)
+    estimate = simulate_fit(statistic, release, compute_totals, draft.epsilon, count)
     return tabulate_coefficients(build_design(statistic).model, estimate, [])

@@ -91,7 +91,7 @@ def defer_checkpoints(directory: Path) -> Iterator[None]:
             with contextlib.suppress(FileNotFoundError):
                 descriptor = stack.enter_context(path.open("rb")).fileno()
                 for _ in iterate_attempts(_CHECKPOINT_TIMEOUT_SECONDS, _CHECKPOINT_RETRY_SECONDS):
-                    if try_lock_file(descriptor, fcntl.LOCK_SH):
+                    if try_lock_file(descriptor, is_shared=True):
                         break
         yield
 

@@ -10,7 +10,6 @@ An authority is a directory:
 """
 
 import datetime
-import fcntl
 import functools
 import re
 import secrets
@@ -36,7 +35,7 @@ from riverbend.deploy.revocation_file import (
 )
 from riverbend.system.configuration import HUB_GROUP, IdentityFiles
 from riverbend.system.errors import ConflictError, InvalidRequestError, NotFoundError
-from riverbend.system.files import lock_directory, read_file, replace_file, sync_path
+from riverbend.system.files import lock_path, read_file, replace_file, sync_path
 from riverbend.transport.identity import (
     ROLES,
     SERIAL_RANDOM_BIT_COUNT,
@@ -153,7 +152,7 @@ def create_signing_request(subject: Subject, output_directory: Path) -> Path:
     private_key = Ed25519PrivateKey.generate()
     builder = x509.CertificateSigningRequestBuilder().subject_name(_encode_subject(subject))
     request_path = output_directory / f"{subject.name}.csr"
-    with lock_directory(output_directory, fcntl.LOCK_EX):
+    with lock_path(output_directory):
         key_path = _prepare_key_path(subject, output_directory)
         # NAME.key is written last, so that an interrupted command can be repeated.
         replace_file(request_path, builder.sign(private_key, None).public_bytes(_PEM))
@@ -171,8 +170,7 @@ def _hold_lock(
     def call_method(
         self: "CertificateAuthority", /, *args: _Parameters.args, **kwargs: _Parameters.kwargs
     ) -> _Result:
-        with self.certificate_path.open("rb") as lock_file:
-            fcntl.flock(lock_file, fcntl.LOCK_EX)
+        with lock_path(self.certificate_path):
             return method(self, *args, **kwargs)
 
     functools.update_wrapper(call_method, method)
@@ -200,7 +198,7 @@ class CertificateAuthority:
             raise InvalidRequestError(f"the authority's name {name!r} must have 1 to 64 bytes")
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         key_path, record_directory = directory / "ca.key", directory / "issued"
-        with lock_directory(directory, fcntl.LOCK_EX):
+        with lock_path(directory):
             # An interrupted call has created record_directory, but not the revocation list.
             is_unused = record_directory.is_dir() and not any(record_directory.iterdir())
             if not is_unused or (directory / "revocations.crl").exists():

@@ -5,6 +5,7 @@ can neither choose an address nor release the interpreter lock in madvise, so th
 """
 
 import ctypes
+import functools
 import mmap
 import os
 import secrets
@@ -14,15 +15,20 @@ HUGE_PAGE_BYTES = 2 << 20
 # Python 3.11 has no names for these. MADV_COLLAPSE needs Linux 6.1.
 _PROT_NONE, _MAP_FIXED, _MADV_COLLAPSE = 0, 0x10, 25
 
-_libc = ctypes.CDLL(None, use_errno=True)
-_RANGE_TYPES = ctypes.c_ssize_t, ctypes.c_size_t
-_libc.mmap.argtypes = *_RANGE_TYPES, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long
-_libc.mmap.restype = ctypes.c_ssize_t
-_libc.munmap.argtypes = _RANGE_TYPES
-_libc.madvise.argtypes = *_RANGE_TYPES, ctypes.c_int
-# This keeps the interpreter lock. Beside a busy event loop, getting it back takes up to 5 ms.
-_pwrite = ctypes.PyDLL(None).pwrite
-_pwrite.argtypes = ctypes.c_int, ctypes.c_char_p, ctypes.c_size_t, ctypes.c_long
+
+@functools.cache
+def _load_libc() -> ctypes.CDLL:
+    """Return the C library. A client imports this module too, also on Windows, which has none."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    range_types = ctypes.c_ssize_t, ctypes.c_size_t
+    libc.mmap.argtypes = *range_types, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long
+    libc.mmap.restype = ctypes.c_ssize_t
+    libc.munmap.argtypes = range_types
+    libc.madvise.argtypes = *range_types, ctypes.c_int
+    # This keeps the interpreter lock. Beside a busy event loop, getting it back takes up to 5 ms.
+    pwrite = vars(libc)["pwrite"] = ctypes.PyDLL(None).pwrite
+    pwrite.argtypes = ctypes.c_int, ctypes.c_char_p, ctypes.c_size_t, ctypes.c_long
+    return libc
 
 
 def allocate_huge_pages(descriptor: int, size: int) -> None:
@@ -37,11 +43,11 @@ def allocate_huge_pages(descriptor: int, size: int) -> None:
     os.ftruncate(descriptor, size)
     # A range collapses only if it has a page. Collapsing it when full would copy every byte again.
     for offset in range(0, size, HUGE_PAGE_BYTES):
-        _pwrite(descriptor, b"\0", 1, offset)
+        _load_libc().pwrite(descriptor, b"\0", 1, offset)
     address = _map_aligned(descriptor, size, 0)
     # After a failure, the remaining ranges get small pages.
-    _libc.madvise(address, size, _MADV_COLLAPSE)
-    _libc.munmap(address, size)
+    _load_libc().madvise(address, size, _MADV_COLLAPSE)
+    _load_libc().munmap(address, size)
 
 
 def map_descriptor(descriptor: int, flags: int) -> memoryview:
@@ -49,7 +55,7 @@ def map_descriptor(descriptor: int, flags: int) -> memoryview:
     size = os.fstat(descriptor).st_size
     address = _map_aligned(descriptor, size, flags)
     content = (ctypes.c_ubyte * size).from_address(address)
-    weakref.finalize(content, _libc.munmap, address, size).atexit = False
+    weakref.finalize(content, _load_libc().munmap, address, size).atexit = False
     return memoryview(content).cast("B").toreadonly()
 
 
@@ -62,15 +68,15 @@ def _map_aligned(descriptor: int, size: int, flags: int) -> int:
         # Before Linux 6.7, a sealed file refuses even a read-only MAP_SHARED.
         _call_mmap(address, size, mmap.PROT_READ, mmap.MAP_PRIVATE | _MAP_FIXED | flags, descriptor)
     except OSError:
-        _libc.munmap(start, size + HUGE_PAGE_BYTES)
+        _load_libc().munmap(start, size + HUGE_PAGE_BYTES)
         raise
-    _libc.munmap(start, address - start)
-    _libc.munmap(address + size, start + HUGE_PAGE_BYTES - address)
+    _load_libc().munmap(start, address - start)
+    _load_libc().munmap(address + size, start + HUGE_PAGE_BYTES - address)
     return address
 
 
 def _call_mmap(address: int, size: int, protection: int, flags: int, descriptor: int) -> int:
-    result: int = _libc.mmap(address, size, protection, flags, descriptor, 0)
+    result: int = _load_libc().mmap(address, size, protection, flags, descriptor, 0)
     if result == -1:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
     return result

@@ -1,6 +1,7 @@
 """Maps one segment's file into memory, and decodes its arrays."""
 
 import mmap
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -28,6 +29,11 @@ def map_file(path: Path) -> mmap.mmap:
     """Return a read-only mapping of the file at path."""
     try:
         with path.open("rb") as file:
+            if sys.platform == "win32":
+                # Windows cannot delete a mapped file. Its only snapshots are those of dry runs.
+                copy = mmap.mmap(-1, path.stat().st_size)
+                file.readinto(copy)
+                return copy
             return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
     except (OSError, ValueError) as error:
         raise SnapshotError(f"cannot map {path}: {error}") from None

@@ -3,7 +3,6 @@
 import contextlib
 import dataclasses
 import errno
-import fcntl
 import hashlib
 import itertools
 import math
@@ -37,7 +36,7 @@ from riverbend.storage.spilled_segments import SpilledSegment, write_spilled_seg
 from riverbend.storage.thresholds import ThresholdKey
 from riverbend.storage.values import EncodedRows
 from riverbend.system.cores import count_cores
-from riverbend.system.files import lock_directory, replace_file, sync_path
+from riverbend.system.files import lock_path, replace_file, sync_path
 from riverbend.system.threads import ThreadPool, open_thread_pool
 
 # Rows that are encoded together. Fewer would contend for the interpreter lock, more miss caches.
@@ -180,12 +179,12 @@ def create_staging_directory(output_directory: Path) -> Iterator[Path]:
     for directory in new_directories:
         sync_path(directory.parent)
     with contextlib.ExitStack() as stack:
-        with lock_directory(output_directory, fcntl.LOCK_EX):
+        with lock_path(output_directory):
             for directory in output_directory.glob(f"{_STAGING_PREFIX}*"):
-                with contextlib.suppress(OSError), lock_directory(directory):
+                with contextlib.suppress(OSError), lock_path(directory, is_blocking=False):
                     shutil.rmtree(directory)
             directory = Path(tempfile.mkdtemp(prefix=_STAGING_PREFIX, dir=output_directory))
-            stack.enter_context(lock_directory(directory))
+            stack.enter_context(lock_path(directory, is_blocking=False))
         stack.callback(shutil.rmtree, directory, ignore_errors=True)
         yield directory
 

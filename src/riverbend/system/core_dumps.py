@@ -2,7 +2,6 @@
 
 import ctypes
 import os
-import resource
 import sys
 
 _PR_SET_DUMPABLE = 4
@@ -14,6 +13,11 @@ def disable_core_dumps() -> None:
     Linux ignores RLIMIT_CORE if dumps go to a pipe, as under systemd. Without the dumpable flag,
     only root can trace the process, or read its memory, descriptors or environment in /proc.
     """
+    try:
+        import resource
+    except ImportError:
+        # Windows has no resource limits.
+        return
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     if sys.platform == "linux":
         prctl = ctypes.CDLL(None, use_errno=True).prctl

@@ -1,13 +1,20 @@
 """Reading, hashing, locking and durably writing whole files."""
 
 import contextlib
-import fcntl
 import hashlib
 import os
+import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
 from riverbend.system.errors import InvalidRequestError
+
+try:
+    import fcntl
+except ImportError:
+    _HAS_FLOCK = False
+else:
+    _HAS_FLOCK = True
 
 # Beside a busy thread, each block waits twice for the GIL, 5 ms each time. With the 256 KiB blocks
 # of hashlib.file_digest that made hashing 13 times slower.
@@ -38,18 +45,21 @@ def hash_file(path: Path) -> str:
     return digest.hexdigest()
 
 
-def try_lock_file(descriptor: int, operation: int = fcntl.LOCK_EX) -> bool:
+def try_lock_file(descriptor: int, is_shared: bool = False) -> bool:
     """Take a flock without blocking, and return False if another holder prevents it."""
     try:
-        fcntl.flock(descriptor, operation | fcntl.LOCK_NB)
+        fcntl.flock(descriptor, (fcntl.LOCK_SH if is_shared else fcntl.LOCK_EX) | fcntl.LOCK_NB)
     except BlockingIOError:
         return False
     return True
 
 
 def sync_path(path: Path) -> None:
-    """Make a file or a directory durable."""
-    descriptor = os.open(path, os.O_RDONLY)
+    """Make a file or a directory durable. Windows can sync only a file that is open to write."""
+    is_posix = hasattr(os, "O_DIRECTORY")
+    if not is_posix and path.is_dir():
+        return
+    descriptor = os.open(path, os.O_RDONLY if is_posix else os.O_RDWR)
     try:
         os.fsync(descriptor)
     finally:
@@ -68,13 +78,23 @@ def replace_file(path: Path, content: bytes) -> None:
 
 
 @contextlib.contextmanager
-def lock_directory(
-    directory: Path, operation: int = fcntl.LOCK_EX | fcntl.LOCK_NB
-) -> Iterator[None]:
-    """Hold a flock on directory during the block."""
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+def lock_path(path: Path, is_blocking: bool = True) -> Iterator[None]:
+    """Hold an exclusive lock on an existing file or directory during the block.
+
+    Without is_blocking, another holder causes an OSError.
+    """
+    if not _HAS_FLOCK:
+        import filelock
+
+        # Windows cannot open a directory, and a lock on a file there would block its readers.
+        digest = hashlib.sha256(os.fsencode(path.resolve())).hexdigest()
+        lock_file_path = Path(tempfile.gettempdir(), f"riverbend-{digest[:32]}.lock")
+        with filelock.FileLock(lock_file_path, blocking=is_blocking):
+            yield
+        return
+    descriptor = os.open(path, os.O_RDONLY)
     try:
-        fcntl.flock(descriptor, operation)
+        fcntl.flock(descriptor, fcntl.LOCK_EX | (0 if is_blocking else fcntl.LOCK_NB))
         yield
     finally:
         os.close(descriptor)

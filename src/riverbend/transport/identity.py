@@ -5,7 +5,6 @@ A certificate is signed directly by the consortium CA. Its subject names the mem
 keeps a signature for one kind of document from being valid for another, or for a handshake.
 """
 
-import fcntl
 import functools
 import hashlib
 import itertools
@@ -31,7 +30,7 @@ from riverbend.protocol.encoding import Signed
 from riverbend.protocol.merkle import compute_root
 from riverbend.system.configuration import IdentityFiles
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, RiverbendError
-from riverbend.system.files import read_file, replace_file
+from riverbend.system.files import lock_path, read_file, replace_file
 from riverbend.transport.tls import create_context, decline_unneeded_handshakes
 
 Role = Literal["hub", "owner", "data_owner", "operator", "researcher", "admin"]
@@ -350,9 +349,8 @@ class Credentials:
         revocations = revocations.merge(read_revocations(revocations.encoded))
         self._revocations = self._revocations.merge(revocations)
         try:
-            with open(self._files.certificate, "rb") as lock_file:
-                # Another process of this member may be storing a newer list.
-                fcntl.flock(lock_file, fcntl.LOCK_EX)
+            # Another process of this member may be storing a newer list.
+            with lock_path(Path(self._files.certificate)):
                 stored = self._read_revocations()
                 if (merged := stored.merge(self._revocations)).number > stored.number:
                     replace_file(self.revocation_path, merged.encoded)

@@ -5,7 +5,6 @@ import collections
 import contextlib
 import errno
 import math
-import resource
 import select
 import socket
 import time
@@ -99,6 +98,9 @@ class _StreamLimit:
     """
 
     def __init__(self) -> None:
+        # Only nodes listen, and Windows has no such module.
+        import resource
+
         limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._max_count = max(limit - _RESERVED_DESCRIPTOR_COUNT, limit // 2)
         self._node_streams: set[TlsStream] = set()

@@ -5,7 +5,6 @@ or a reused pid is never mistaken for a running node, and no node can be started
 """
 
 import contextlib
-import fcntl
 import os
 import signal
 import subprocess
@@ -74,7 +73,7 @@ class NodeProcess:
             return None
         with pid_file:
             for _ in iterate_attempts(_PID_TIMEOUT_SECONDS, _POLL_SECONDS):
-                if try_lock_file(pid_file.fileno(), fcntl.LOCK_SH):
+                if try_lock_file(pid_file.fileno(), is_shared=True):
                     break
                 # The file is empty while the node starts.
                 if content := pid_file.read():

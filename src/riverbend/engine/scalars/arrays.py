@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from riverbend.engine.vectors import apply_double_function
+from riverbend.engine.double_functions import apply_double_function
 from riverbend.model.expressions import MAX_DATE, MIN_DATE, Operation, Value, ValueType
 from riverbend.storage.months import to_days, to_months
 
