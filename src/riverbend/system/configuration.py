@@ -67,14 +67,11 @@ class NodeConfig(IdentityFiles, frozen=True, kw_only=True, forbid_unknown_fields
     # only where many nodes share one machine, as in a local cluster: there, counting the waits
     # makes a burst 2.5 times slower for the rest of the year (journal/timing-evidence.md).
     shares_cores: bool = False
-    # Whether an owner schedules scans in rounds, whose padding does not grow during the year. It is
-    # off because rounds are faster only where one patient adds about 20 µs or less to most plans.
-    # Turn it on with compiled scans, on all replicas, and leave it on (journal/scan-rounds.md).
-    scan_rounds: bool = False
-    # Whether an owner compiles plans to machine code, which lowers the time that one patient adds
-    # to most scans. It is off because heavy patients' tiles then take a fixed time that outweighs
-    # the faster scans. Turn it on to measure, on all replicas (journal/compiled-scans.md).
-    compiled_scans: bool = False
+    # Whether an owner schedules scans in rounds, whose padding does not grow during the year.
+    scan_rounds: bool = True
+    # Whether an owner compiles plans to machine code. Without that, one patient adds about 30 times
+    # as much to a scan, and the padding of rounds grows with it (journal/compiled-scans.md).
+    compiled_scans: bool = True
     # host:port of the HTTP endpoints /metrics and /health. Empty disables them.
     metrics_address: str = ""
     # Where the node records when each run passes each step, for `python -m benchmarks.phases`.
