@@ -10,10 +10,13 @@ An import replaces all rows, so a patient whom the hospital had removed from one
 |---|---|
 | In the ledger, encrypted and padded, with a rewrite of the published rows (commit 01d45d39) | It survives the restore of an old backup. But the hub stores it and learns when it changes, each addition needs a public capacity, and the rewrite needs every row's identifier on the replicas' disks. |
 | A file beside the operator's profile | A second operator's import would silently miss it. |
-| **A table of the hospital's replicated state, outside the ledger** | Kept. Nothing reaches the hub, and every operator's import gets the same list. |
+| **A table of the hospital's replicated state, outside the ledger** | Kept. The list never reaches the hub, and every operator's import gets the same list. |
 
 The price is that a restore can lose additions. An epoch that has lost history therefore blocks imports until an operator states that she has given the whole list again.
-A backup from before the first exclusion cannot know that there was one. One encrypted bit in each publication would tell it, if an import had followed.
+At first two losses went unnoticed: a backup from before the first exclusion had no list, and a return to machine images showed only if the ledger had grown since.
+So each command now ends with a ledger record that names the dataset, and waits for its receipt. A hospital that adopts such a record knows that it has lost something.
+The record is appended even if the command adds nobody, and once however long the list is. The hub thus learns when an operator ran the command, as it does for an import.
+One encrypted bit in each publication would have told it less, but only helps if an import follows.
 
 The list is stored in parts of up to 1 MiB, named by their hash. A row for each patient would make a million inserts on the event loop.
 The manifest names the list's version, so the hospital refuses rows that a program wrote without it, and the status can tell that the published rows are older.

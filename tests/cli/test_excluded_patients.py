@@ -92,7 +92,7 @@ def test_excluded_patients_stay_out_of_every_later_import(hospital, monkeypatch)
     assert b"optout" not in b"".join(contents.values()).lower()
 
 
-def test_an_exclusion_adds_nothing_to_the_ledger(hospital):
+def test_the_ledger_does_not_show_whether_a_list_added_a_patient(hospital):
     with hospital.cluster.connect(OPERATOR) as operator:
 
         def get_ledger_position():
@@ -100,12 +100,13 @@ def test_an_exclusion_adds_nothing_to_the_ledger(hospital):
             return owner_calls.get_nonce_position(operator.run_coroutine(call))
 
         # A session or a day may begin meanwhile, but not during every attempt.
-        growths = []
-        for number in range(5):
-            position = get_ledger_position()
-            operator.exclude_patients(DATASET, [number])
-            growths.append(get_ledger_position() - position)
-    assert min(growths) == 0
+        growths = {True: [], False: []}
+        for number in range(4):
+            for is_new in growths:
+                position = get_ledger_position()
+                operator.exclude_patients(DATASET, [number])
+                growths[is_new].append(get_ledger_position() - position)
+    assert min(growths[True]) == min(growths[False]) == 1
 
 
 def test_rows_without_the_current_list_are_not_published(hospital, monkeypatch, tmp_path):

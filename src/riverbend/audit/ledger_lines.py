@@ -26,6 +26,7 @@ _CURRENT_ENTRY_NAMES: dict[type, str] = {
     ledger.CommitmentEntry: "commitment",
     ledger.VerdictEntry: "verdict",
     ledger.EvidenceEntry: "evidence",
+    ledger.ExclusionListEntry: "exclusion_list",
     ledger.LossEntry: "loss",
     ledger.AbandonmentEntry: "abandonment",
     ledger.LostRunsEntry: "lost_runs",

@@ -33,7 +33,8 @@ class ExclusionClient(BaseClient):
         from riverbend.importing.exclusions import TOKEN_TYPE, compute_tokens, parse_identifiers
 
         index = await self._get_exclusion_index(dataset)
-        key = index.key if index else os.urandom(calls.KEY_BYTES)
+        stored_key = index.key if index else None
+        key = stored_key or os.urandom(calls.KEY_BYTES)
         tokens = await asyncio.to_thread(
             lambda: compute_tokens(parse_identifiers(identifiers), key)
         )
@@ -46,19 +47,18 @@ class ExclusionClient(BaseClient):
             )
         content = added.tobytes()
         # An empty part creates the list.
-        for start in range(0, max(len(content), not index), calls.MAX_PART_BYTES):
+        for start in range(0, max(len(content), not stored_key), calls.MAX_PART_BYTES):
             part = content[start : start + calls.MAX_PART_BYTES]
             await self.call_hospital(calls.AddExclusionPart(dataset, key, part))
             part_ids += [calls.compute_part_id(part)] * bool(part)
-        if is_complete:
-            await self.call_hospital(calls.ConfirmExclusions(dataset, part_ids))
+        await self.call_hospital(calls.ConfirmExclusions(dataset, part_ids, is_complete))
         return ExclusionCounts(len(added), len(listed) + len(added))
 
     async def get_exclusion_list(self, dataset: str) -> calls.ExclusionList | None:
         """Return the exclusion_list for import_files, or None if dataset has none."""
         if not (index := await self._get_exclusion_index(dataset)):
             return None
-        if index.may_be_incomplete:
+        if index.may_be_incomplete or not index.key:
             raise ConflictError(calls.describe_incomplete_list(dataset))
         tokens = await self._read_tokens(dataset, index.part_ids)
         return calls.ExclusionList(index.key, tokens, calls.compute_list_version(index.part_ids))

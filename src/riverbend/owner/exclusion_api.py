@@ -4,9 +4,9 @@ from dataclasses import dataclass
 
 from riverbend.consensus.replica import Replica
 from riverbend.model.request_file import check_dataset_name
-from riverbend.node.base import commit_command
+from riverbend.node.base import record_command
 from riverbend.node.service import Service
-from riverbend.owner.api import check_own_dataset
+from riverbend.owner.api import OwnerApi, check_own_dataset
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.owner.state import commands
 from riverbend.owner.state.machine import OwnerState
@@ -14,6 +14,8 @@ from riverbend.protocol import exclusion_calls as calls
 from riverbend.storage.format import Manifest
 from riverbend.system.errors import ConflictError
 from riverbend.transport.identity import Identity
+
+_RECEIPT_TIMEOUT_SECONDS = 3.0
 
 
 def check_exclusions(state: OwnerState, dataset: str, snapshot_id: str, manifest: Manifest) -> None:
@@ -32,11 +34,12 @@ def check_exclusions(state: OwnerState, dataset: str, snapshot_id: str, manifest
 
 @dataclass
 class ExclusionApi:
-    """None of this reaches the ledger or the hub."""
+    """The ledger and the hub learn only when an operator has given a list."""
 
     _state: OwnerState
     _replica: Replica
     _snapshots: SnapshotStore
+    _api: OwnerApi
 
     def register_calls(self, service: Service) -> None:
         """Let service answer the calls."""
@@ -84,4 +87,11 @@ class ExclusionApi:
     ) -> None:
         check_own_dataset(caller, call.dataset)
         check_dataset_name(call.dataset)
-        await commit_command(self._replica, commands.ChangeExclusions(call))
+        await self._api.wait_for_confirmed_ledger()
+        position = await record_command(self._replica, commands.ChangeExclusions, call)
+        if isinstance(call, calls.ConfirmExclusions):
+            failure = (
+                "the patients are excluded, but the hub has no receipt of the change yet, so a "
+                "restore could lose it unnoticed; repeat it when the hub is reachable"
+            )
+            await self._api.wait_for_receipt(position, failure, _RECEIPT_TIMEOUT_SECONDS)

@@ -116,7 +116,7 @@ class OwnerNode(Node):
             config.name, self.state, self.replica, self.snapshots, self.peers
         )
         self._snapshot_api.register_calls(self.service)
-        self._exclusion_api = ExclusionApi(self.state, self.replica, self.snapshots)
+        self._exclusion_api = ExclusionApi(self.state, self.replica, self.snapshots, self._api)
         self._exclusion_api.register_calls(self.service)
         self._run_results = dict.fromkeys(RUN_RESULTS, 0)
         self._leader_tasks: list[asyncio.Task[None]] = []

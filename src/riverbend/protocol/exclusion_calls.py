@@ -22,7 +22,8 @@ Tokens = Annotated[bytes, msgspec.Meta(max_length=MAX_PART_BYTES)]
 class ExclusionIndex(msgspec.Struct, frozen=True):
     """The key of a list's tokens, and the ids of its parts."""
 
-    key: Key
+    # None if a restore has lost the whole list.
+    key: Key | None
     part_ids: list[str]
     # Set by a restore, until an operator gives the whole list again.
     may_be_incomplete: bool = False
@@ -58,10 +59,15 @@ class AddExclusionPart(Call[None], frozen=True):
 
 
 class ConfirmExclusions(Call[None], frozen=True):
-    """Clear may_be_incomplete. ConflictError means that one of part_ids has been lost since."""
+    """The last call of every change. The reply waits until the hub has its ExclusionListEntry.
+
+    ConflictError means that one of part_ids has been lost since.
+    """
 
     dataset: Name
     part_ids: list[Name]
+    # True clears may_be_incomplete.
+    is_complete: bool = False
 
 
 def compute_part_id(tokens: bytes) -> str:

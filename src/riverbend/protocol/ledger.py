@@ -187,6 +187,15 @@ class EvidenceEntry(_Entry, frozen=True):
     evidence: Count
 
 
+class ExclusionListEntry(_Entry, frozen=True):
+    """An operator has given a list of excluded patients, which may have added none.
+
+    The list is not in the ledger, so this record is how a restored hospital learns of its loss.
+    """
+
+    dataset: Name
+
+
 class LossEntry(_Entry, frozen=True):
     """Both copies of the ledger may have lost records, which can be of any year up to year.
 
@@ -262,6 +271,7 @@ LedgerEntry = (
     | CommitmentEntry
     | VerdictEntry
     | EvidenceEntry
+    | ExclusionListEntry
     | LossEntry
     | AbandonmentEntry
     | LostRunsEntry

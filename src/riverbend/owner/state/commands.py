@@ -264,7 +264,7 @@ class KeepRequest(Command, frozen=True):
     request: ReturnedRequest
 
 
-class ChangeExclusions(Command, frozen=True):
+class ChangeExclusions(RecordedCommand, frozen=True):
     """An operator's call; see exclusions.py."""
 
     call: AddExclusionPart | ConfirmExclusions

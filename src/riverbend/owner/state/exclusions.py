@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from riverbend.node.store import Store
 from riverbend.owner.state import commands
+from riverbend.owner.state.ledger import Ledger
 from riverbend.protocol.exclusion_calls import (
     MAX_EXCLUDED_PATIENT_COUNT,
     TOKEN_BYTES,
@@ -12,7 +13,11 @@ from riverbend.protocol.exclusion_calls import (
     ExclusionIndex,
     compute_part_id,
 )
+from riverbend.protocol.ledger import ExclusionListEntry
 from riverbend.system.errors import ConflictError, InvalidRequestError
+
+# In Ledger.values, before the name of each dataset with an ExclusionListEntry.
+_KEY_PREFIX = "exclusion_list/"
 
 
 @dataclass
@@ -20,17 +25,23 @@ class Exclusions:
     """No command removes a patient from a list."""
 
     _store: Store
+    _ledger: Ledger
 
-    def apply_command(self, command: commands.ChangeExclusions) -> None:
-        """Apply either call. A repetition changes nothing."""
+    def apply_command(self, command: commands.ChangeExclusions) -> int:
+        """Apply either call, and return the ledger's position. A repetition adds no patient."""
         if isinstance(command.call, AddExclusionPart):
             self._add_part(command.call)
         else:
             self._confirm_list(command.call)
+        return self._ledger.position
+
+    def apply_entry(self, entry: ExclusionListEntry) -> None:
+        """Note that a dataset has a list, even if a restore has lost it."""
+        self._ledger.values[_KEY_PREFIX + entry.dataset] = 1
 
     def _add_part(self, call: AddExclusionPart) -> None:
         index, part_id = self.find_index(call.dataset), compute_part_id(call.tokens)
-        if index and index.key != call.key:
+        if index and index.key not in (None, call.key):
             raise ConflictError("another command has just created the list; repeat this one")
         if len(call.tokens) % TOKEN_BYTES:
             raise InvalidRequestError(f"the length of tokens is no multiple of {TOKEN_BYTES}")
@@ -40,18 +51,20 @@ class Exclusions:
         byte_count = (self._store.fetch_value(query, call.dataset) or 0) + len(call.tokens)
         if byte_count > MAX_EXCLUDED_PATIENT_COUNT * TOKEN_BYTES:
             raise InvalidRequestError(f"a list has at most {MAX_EXCLUDED_PATIENT_COUNT:,} patients")
-        row = (call.dataset, call.key)
-        self._store.execute("INSERT OR IGNORE INTO exclusion_lists VALUES (?, ?, FALSE)", row)
+        row = (call.dataset, call.key, bool(index))
+        self._store.execute("INSERT OR IGNORE INTO exclusion_lists VALUES (?, ?, ?)", row)
         if call.tokens:
             part = (call.dataset, part_id, call.tokens)
             self._store.execute("INSERT INTO exclusion_parts VALUES (?, ?, ?)", part)
 
     def _confirm_list(self, call: ConfirmExclusions) -> None:
         index = self.find_index(call.dataset)
-        if not index or not set(call.part_ids).issubset(index.part_ids):
+        if not (index and index.key) or not set(call.part_ids).issubset(index.part_ids):
             raise ConflictError("the hospital was restored during this command; repeat it")
-        query = "UPDATE exclusion_lists SET may_be_incomplete = FALSE WHERE dataset = ?"
-        self._store.execute(query, (call.dataset,))
+        if call.is_complete:
+            query = "UPDATE exclusion_lists SET may_be_incomplete = FALSE WHERE dataset = ?"
+            self._store.execute(query, (call.dataset,))
+        self._ledger.append_entry(ExclusionListEntry(call.dataset))
 
     def distrust_lists(self) -> None:
         """Note that the log has lost committed entries."""
@@ -59,7 +72,9 @@ class Exclusions:
 
     def list_datasets(self) -> list[str]:
         """Return the datasets that have a list."""
-        return [name for (name,) in self._store.execute("SELECT dataset FROM exclusion_lists")]
+        names = {name for (name,) in self._store.execute("SELECT dataset FROM exclusion_lists")}
+        keys = (key for key in self._ledger.values if key.startswith(_KEY_PREFIX))
+        return sorted(names.union(key.removeprefix(_KEY_PREFIX) for key in keys))
 
     def find_index(self, dataset: str) -> ExclusionIndex | None:
         """Return the index of a dataset's list, if it has one."""
@@ -68,7 +83,8 @@ class Exclusions:
             query = "SELECT id FROM exclusion_parts WHERE dataset = ? ORDER BY id"
             part_ids = [part_id for (part_id,) in self._store.execute(query, (dataset,))]
             return ExclusionIndex(key, part_ids, bool(may_be_incomplete))
-        return None
+        is_lost = _KEY_PREFIX + dataset in self._ledger.values
+        return ExclusionIndex(None, [], may_be_incomplete=True) if is_lost else None
 
     def find_part(self, dataset: str, part_id: str) -> bytes | None:
         """Return the tokens of a part."""

@@ -23,6 +23,7 @@ from riverbend.protocol.ledger import (
     DayEntry,
     DebitEntry,
     EvidenceEntry,
+    ExclusionListEntry,
     LeaderEntry,
     LedgerRecord,
     LostRunsEntry,
@@ -59,7 +60,7 @@ class OwnerState:
         parts = (self.ledger, self.governance, self.budgets)
         self.debits = Debits(store, *parts)
         self.changes = Changes(store, *parts)
-        self.exclusions = Exclusions(store)
+        self.exclusions = Exclusions(store, self.ledger)
         self.kept_requests = KeptRequests(store, self.ledger)
         self.release = ReleaseRule(*parts, self.debits)
         self.recovery = Recovery(
@@ -115,6 +116,8 @@ class OwnerState:
         entry = record.get_content()
         if isinstance(entry, EvidenceEntry):
             self.slots.apply_evidence(self.budgets.year, entry)
+        if isinstance(entry, ExclusionListEntry):
+            self.exclusions.apply_entry(entry)
         if isinstance(entry, LeaderEntry):
             self.ledger.values["leader_position"] = record.position
         self.budgets.apply_record(record, entry)
@@ -160,8 +163,6 @@ class OwnerState:
                 self.store.store_revocations(command)
             case commands.StoreNetworkRecords():
                 self.store.set_setting("network_records", encode(command.records))
-            case commands.ChangeExclusions():
-                self.exclusions.apply_command(command)
             case commands.KeepRequest():
                 self.kept_requests.add_request(command.request)
             case commands.AdoptRecords() | commands.DiscardRecords():
@@ -180,6 +181,8 @@ class OwnerState:
                 for entry in command.entries:
                     is_reopened = entry.request_id in command.reopened_request_ids
                     self.governance.veto_request(entry, is_reopened)
+            case commands.ChangeExclusions():
+                return self.exclusions.apply_command(command)
             case commands.AbandonPublication():
                 self.governance.abandon_publication(command.publication_id)
             case commands.Integrate():
