@@ -1,25 +1,20 @@
 import collections
+import sys
 import tarfile
 
 import numpy as np
 import pyarrow as pa
 import pytest
 
-from riverbend.engine.synthetic import create_synthetic_snapshot
+from riverbend.engine.synthetic import generate_batches
 from riverbend.model.schema import load_schema
-from riverbend.storage.array_groups import locate_group
 from riverbend.storage.format import MANIFEST_NAME
-from riverbend.storage.snapshot import Snapshot, open_snapshot
-from riverbend.storage.tiles import builder
+from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.tiles import builder, heavy_region, sources
 from riverbend.storage.tiles.arrangement import arrange_members
-from riverbend.storage.tiles.groups import list_source_groups, select_tile_groups
-from riverbend.storage.tiles.heavy_region import (
-    COVERED_ROW_COUNT,
-    THRESHOLD_DISTANCE,
-    compute_heavy_capacity,
-)
 from riverbend.storage.tiles.layouts import list_tile_layouts
 from riverbend.storage.tiles.tile_set import (
+    HEAVY_ROW_LIMIT,
     LANE_COUNT,
     LIGHT_ROW_LIMIT,
     get_offsets_name,
@@ -73,48 +68,73 @@ def read_tiled_patients(snapshot, layout, tile_set, tiles):
     return collections.Counter((seed, *tables) for seed, tables in pairs if any(tables))
 
 
-def read_stored_patients(snapshot, segment_index, layout):
-    """Return the same from the rows, by partition."""
+def read_stored_patients(snapshot, layout):
+    """Return the same from the rows of all segments, by partition and by whether she is heavy."""
     patients = collections.defaultdict(lambda: collections.defaultdict(list))
-    seeds = snapshot.segments[segment_index].read_array("seeds").tolist()
-    for name, column_names in layout.tables:
-        table = snapshot.get_table(name)
-        segment = table.segments[segment_index]
-        codes = [segment.read_codes(table.columns[item]).tolist() for item in column_names]
-        owners = np.repeat(np.arange(len(seeds)), np.diff(segment.read_array("offsets"))).tolist()
-        for patient, row in zip(owners, zip(*codes, strict=True), strict=True):
-            partition = 0
-            if column := table.columns.get(layout.index_column):
-                code = row[column_names.index(column.name)]
-                if code == column.value_count:
-                    continue
-                value = column.dictionary[code] if column.dictionary else code + column.minimum
-                partition = layout.find_partition([value])
-            patients[partition, patient][name].append(row)
+    tables = [snapshot.get_table(item.table) for item in snapshot.schema.list_tables()]
+    for index, dataset_segment in enumerate(snapshot.segments):
+        seeds = dataset_segment.read_array("seeds").tolist()
+        offsets = {x.schema.table: x.segments[index].read_array("offsets") for x in tables}
+        is_pooled = (np.diff(list(offsets.values())).max(axis=0) > HEAVY_ROW_LIMIT).tolist()
+        for name, column_names in layout.tables:
+            table = snapshot.get_table(name)
+            segment = table.segments[index]
+            codes = [segment.read_codes(table.columns[item]).tolist() for item in column_names]
+            owners = np.repeat(np.arange(len(seeds)), np.diff(offsets[name])).tolist()
+            for patient, row in zip(owners, zip(*codes, strict=True), strict=True):
+                partition = 0
+                if column := table.columns.get(layout.index_column):
+                    code = row[column_names.index(column.name)]
+                    if code == column.value_count:
+                        continue
+                    value = column.dictionary[code] if column.dictionary else code + column.minimum
+                    if (partition := layout.find_partition([value])) is None:
+                        continue
+                key = partition, index, patient, seeds[patient], is_pooled[patient]
+                patients[key][name].append(row)
     result = collections.defaultdict(collections.Counter)
-    for (partition, patient), rows in patients.items():
-        result[partition][seeds[patient], *(tuple(rows[name]) for name, _ in layout.tables)] += 1
+    for (partition, _, _, seed, is_pooled), rows in patients.items():
+        is_heavy = is_pooled or max(map(len, rows.values())) > LIGHT_ROW_LIMIT
+        result[partition, is_heavy][seed, *(tuple(rows[name]) for name, _ in layout.tables)] += 1
     return result
+
+
+def check_capacity(layout, tile_set, partition):
+    tiles = tile_set.locate_partition(partition).heavy
+    offsets = [tile_set.arrays[get_offsets_name(name)] for name, _ in layout.tables]
+    heights = np.diff(offsets).max(axis=0)[tiles.start : tiles.stop].astype(int)
+    capacity = tile_set.get_heavy_capacity(partition)
+    assert heights.sum() <= sum(capacity)
+    assert heights[heights > HEAVY_ROW_LIMIT].sum() <= capacity.pooled_step_count
 
 
 def check_all_layouts(snapshot):
     for layout in list_tile_layouts(snapshot.schema):
+        actual = collections.defaultdict(collections.Counter)
         for segment_index in range(len(snapshot.segments)):
             tile_set = snapshot.get_tile_set(segment_index, layout)
-            expected = read_stored_patients(snapshot, segment_index, layout)
             assert all(
                 array.ctypes.data % 64 == 0 for array in tile_set.arrays.values() if len(array)
             )
             for partition in range(layout.count_partitions()):
-                if not any(ranges := tile_set.locate_partition(partition)):
-                    assert not expected[partition]
-                    continue
-                light, heavy = (
-                    read_tiled_patients(snapshot, layout, tile_set, tiles) for tiles in ranges
-                )
-                assert light + heavy == expected[partition]
-                assert all(max(map(len, tables)) <= LIGHT_ROW_LIMIT for _, *tables in light)
-                assert all(max(map(len, tables)) > LIGHT_ROW_LIMIT for _, *tables in heavy)
+                check_capacity(layout, tile_set, partition)
+                for is_heavy, tiles in enumerate(tile_set.locate_partition(partition)):
+                    if tiles:
+                        patients = read_tiled_patients(snapshot, layout, tile_set, tiles)
+                        actual[partition, is_heavy] += patients
+        assert actual == read_stored_patients(snapshot, layout)
+
+
+def list_capacities(snapshot):
+    """Return each capacity by layout, segment and partition."""
+    return {
+        (number, index, partition): snapshot.get_tile_set(index, layout).get_heavy_capacity(
+            partition
+        )
+        for number, layout in enumerate(list_tile_layouts(snapshot.schema))
+        for index in range(len(snapshot.segments))
+        for partition in range(layout.count_partitions())
+    }
 
 
 @pytest.mark.parametrize(
@@ -126,9 +146,34 @@ def test_tiles_hold_every_row_once_and_in_order(tmp_path, row_counts):
     check_all_layouts(write_visits(tmp_path, row_counts, segment_row_count=12_000))
 
 
-def test_tables_share_one_order_of_patients(tmp_path):
-    snapshot_id = create_synthetic_snapshot(load_schema("omop"), 3_000, 1, tmp_path)
-    check_all_layouts(open_snapshot(tmp_path / snapshot_id))
+@pytest.mark.parametrize("pool_row_count", [heavy_region.POOL_ROW_COUNT, 2_000, 1])
+@pytest.mark.parametrize("light_counts", [[], [3, 200, 512] * 6], ids=["only pooled", "mixed"])
+def test_pools_hold_the_highest_patients_of_their_segments(
+    tmp_path, monkeypatch, light_counts, pool_row_count
+):
+    monkeypatch.setattr(heavy_region, "POOL_ROW_COUNT", pool_row_count)
+    snapshot = write_visits(tmp_path, [*light_counts, *range(513, 523)], segment_row_count=1_000)
+    check_all_layouts(snapshot)
+    hosts = {key[:2] for key, x in list_capacities(snapshot).items() if x.pooled_step_count}
+    pool_counts = {1: [len(snapshot.segments)], 2_000: [2, 3]}.get(pool_row_count, [1])
+    assert len(snapshot.segments) > 3 and len(hosts) / len(list_tile_layouts(SCHEMA)) in pool_counts
+    assert len({index for _, index in hosts}) >= len(list_tile_layouts(SCHEMA))
+
+
+@pytest.mark.parametrize("heavy_row_limit", [HEAVY_ROW_LIMIT, 12])
+def test_tables_share_one_order_of_patients(tmp_path, monkeypatch, heavy_row_limit):
+    for module in (sources, sys.modules[__name__]):
+        monkeypatch.setattr(module, "HEAVY_ROW_LIMIT", heavy_row_limit)
+    schema = load_schema("omop")
+    batches = {
+        x.table: generate_batches(schema, 3_000, 1, table=x.table) for x in schema.list_tables()
+    }
+    snapshot = open_snapshot(
+        tmp_path / write_snapshot(batches, schema, tmp_path, segment_row_count=1_500)
+    )
+    check_all_layouts(snapshot)
+    tiles = snapshot.get_tile_set(0, list_tile_layouts(schema)[0]).locate_partition()
+    assert tiles.heavy or heavy_row_limit > 12
 
 
 def test_order_is_equal_on_all_replicas_and_follows_from_the_salt(tmp_path):
@@ -140,50 +185,69 @@ def test_order_is_equal_on_all_replicas_and_follows_from_the_salt(tmp_path):
     assert first == second != third and sorted(first) == sorted(third)
 
 
-def test_capacity_holds_any_heavy_patients():
+@pytest.mark.parametrize(
+    ("low", "high"), [(LIGHT_ROW_LIMIT + 1, HEAVY_ROW_LIMIT), (HEAVY_ROW_LIMIT + 1, ROW_LIMIT)]
+)
+def test_capacity_holds_any_heavy_patients(low, high):
     random = np.random.default_rng(0)
     for count in [1, 2, 32, 33, 65, 300, 3_000]:
-        for row_counts in (
-            np.full(count, ROW_LIMIT),
-            np.append(np.full(count, LIGHT_ROW_LIMIT + 1), ROW_LIMIT),
-            random.integers(LIGHT_ROW_LIMIT + 1, ROW_LIMIT, count),
+        for heights in (
+            np.full(count, high),
+            np.append(np.full(count, low), high),
+            random.integers(low, high, count),
         ):
-            members, _ = arrange_members([row_counts], row_counts * 0, 1, row_counts * 0)
-            steps = np.append(row_counts, 0)[members].reshape(-1, LANE_COUNT).max(axis=1).sum()
-            assert steps <= ROW_LIMIT + row_counts.sum() // LANE_COUNT
-            capacity = compute_heavy_capacity(row_counts.sum(), ROW_LIMIT, random.bytes(8))
-            assert ROW_LIMIT + row_counts.sum() // LANE_COUNT <= capacity
+            # The other table's rows would give another order.
+            row_counts = [heights, random.integers(0, low, len(heights))]
+            zeros = heights * 0
+            members, _ = arrange_members(row_counts, zeros > 0, zeros, 1, zeros)
+            steps = np.append(heights, 0)[members].reshape(-1, LANE_COUNT).max(axis=1).sum()
+            capacity = heavy_region.compute_capacity(int(heights.sum()), high, 1, random.bytes(8))
+            assert steps <= high + heights.sum() // LANE_COUNT <= capacity
 
 
 def test_capacity_changes_only_at_secret_thresholds():
-    def count_changes(row_count):
-        sizes = row_count, row_count + ROW_LIMIT
-        pairs = ({compute_heavy_capacity(n, ROW_LIMIT, b"%d" % k) for n in sizes} for k in keys)
-        return sum(len(pair) > 1 for pair in pairs)
+    def compute_capacities(height_sum):
+        return np.array([heavy_region.compute_capacity(height_sum, 512, 3, x) for x in secrets])
 
-    keys = range(2_000)
-    assert count_changes(0) == count_changes(COVERED_ROW_COUNT - ROW_LIMIT) == 0
-    expected = len(keys) * ROW_LIMIT / THRESHOLD_DISTANCE
-    for row_count in range(COVERED_ROW_COUNT, 3_000_000, 170_001):
-        assert expected / 2 < count_changes(row_count) < 1.5 * expected
+    secrets = [b"%d" % number for number in range(5_000)]
+    expected = len(secrets) / heavy_region.THRESHOLD_PATIENT_COUNT / 3
+    for height_sum in range(0, 300_000, 37_001):
+        change_count = (
+            compute_capacities(height_sum) != compute_capacities(height_sum + 512)
+        ).sum()
+        assert expected / 2 < change_count < 1.5 * expected
     # No capacity shows where a threshold is.
-    assert len({compute_heavy_capacity(1_000_000, ROW_LIMIT, b"%d" % key) for key in keys}) == 2
-    assert compute_heavy_capacity(0, LIGHT_ROW_LIMIT, b"") == 0
+    assert len(set(compute_capacities(100_000))) == 2
+
+
+def test_patient_changes_no_capacity_unless_she_passes_a_threshold(tmp_path):
+    def compute_capacities(row_counts, secret):
+        options = {"threshold_secret": secret, "salt": "1"}
+        return list_capacities(write_visits(tmp_path, [2, 300, 600, *row_counts], **options))
+
+    # These secrets have no threshold within her rows, like 31 of 32 for the highest patient.
+    expected = compute_capacities([], b"a")
+    assert compute_capacities([512], b"a") == compute_capacities([ROW_LIMIT], b"a") == expected
+    assert compute_capacities([512] * 97, b"a") != expected
 
 
 def test_every_import_of_a_hospital_has_the_same_thresholds(tmp_path, monkeypatch):
-    secrets = []
-    monkeypatch.setattr(builder, "compute_heavy_capacity", lambda *x: secrets.append(x[-1]) or 0)
-    for secret, salt in ((b"a", "1"), (b"a", "2"), (b"b", "1")):
-        snapshot = write_visits(tmp_path, [1], threshold_secret=secret, salt=salt)
-        snapshot.get_tile_set(0, list_tile_layouts(SCHEMA)[0])
-    assert secrets[0] == secrets[1] != secrets[2]
+    def list_secrets(secret, salt):
+        secrets = []
+        monkeypatch.setattr(builder, "compute_capacity", lambda *x: secrets.append(x[-1]) or 0)
+        list_capacities(write_visits(tmp_path, [1], threshold_secret=secret, salt=salt))
+        assert len(set(secrets)) == len(secrets) - 2, "only the pool's is equal in all layouts"
+        return secrets
+
+    first, second, third = map(list_secrets, [b"a", b"a", b"b"], "121")
+    assert first == second and not {*first} & {*third}
 
 
 @pytest.mark.parametrize("row_count", [1, 5, 100, LIGHT_ROW_LIMIT, LIGHT_ROW_LIMIT + 1])
 def test_one_patient_changes_only_the_tiles_of_her_class(row_count):
     def list_tiles(count):
-        members, bounds = arrange_members([row_counts[:count]], np.zeros(count), 1, ranks[:count])
+        zeros = np.zeros(count)
+        members, bounds = arrange_members([row_counts[:count]], zeros > 0, zeros, 1, ranks[:count])
         tiles = members.reshape(-1, LANE_COUNT)[: bounds[1]]
         return {tuple(np.where(tile < count, tile, -1)) for tile in tiles}
 
@@ -216,16 +280,10 @@ def test_the_snapshot_of_each_release_has_tiles(tmp_path, archive_name):
         archive.extractall(tmp_path)
     snapshot = open_snapshot(next(tmp_path.rglob(MANIFEST_NAME)).parent)
     check_all_layouts(snapshot)
-    # A node derives each layout from only the stored groups that it needs.
-    manifest, schema = snapshot.manifest, snapshot.schema
-    for layout in list_tile_layouts(schema):
-        groups = select_tile_groups(schema, {schema.table: ["visit_id", "hba1c"]}, [layout])
-        partial_snapshot = Snapshot(snapshot.directory, snapshot.id, manifest)
-        for group in list_source_groups(schema, groups.values()):
-            ranges = locate_group(manifest, 0, group).ranges
-            content = b"".join(snapshot.segments[0].mapping[start:end] for start, end in ranges)
-            partial_snapshot.attach_chunk(0, group, memoryview(content))
-        tile_builder = builder.TileBuilder(partial_snapshot.get_tile_source(0), layout)
-        for column in ("visit_id", "hba1c"):
-            [(name, array)] = tile_builder.build_arrays(schema.table, column).items()
-            np.testing.assert_equal(array, snapshot.get_tile_set(0, layout).arrays[name])
+    # A pool reads the last rows of another segment, in any form that a release has stored.
+    for column in snapshot.columns.values():
+        name, segment = column.name + "#0" * bool(column.plane_count), snapshot.segments[0]
+        for start in (1, 11, segment.description.row_count):
+            np.testing.assert_equal(
+                segment.read_array(name, start), segment.read_array(name)[start:]
+            )

@@ -31,7 +31,6 @@ from riverbend.storage.format import (
 )
 from riverbend.storage.sealed_chunks import SealedChunk, copy_ranges
 from riverbend.storage.tiles.chunks import derive_chunks
-from riverbend.storage.tiles.groups import list_source_groups
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.errors import (
     ConflictError,
@@ -164,14 +163,8 @@ class SnapshotStore:
         self, snapshot_id: str, segment_index: int, groups: Sequence[ArrayGroup]
     ) -> tuple[list[SealedChunk], float]:
         """Like load_chunks, for groups of tiles. Also return another process's CPU seconds."""
-        source_groups = list_source_groups(self.get_manifest(snapshot_id).schema, groups)
-        sources = self.load_chunks(snapshot_id, segment_index, source_groups)
-        pairs = zip(source_groups, sources, strict=True)
-        try:
-            return derive_chunks(self._directory / snapshot_id, segment_index, pairs, groups)
-        finally:
-            for chunk in sources:
-                chunk.close()
+        checksum_path = get_checksum_path(self._verification_directory, snapshot_id)
+        return derive_chunks(self._directory / snapshot_id, checksum_path, segment_index, groups)
 
     async def verify_installed_snapshots(self) -> None:
         """Verify what is on disk, newest first, before the replica knows which it needs."""

@@ -2,6 +2,7 @@
 
 import mmap
 import sys
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -47,6 +48,8 @@ class MappedSegment:
         self.path = directory / description.file_name
         # The mapping and the byte offset of each array that is in memory.
         self.buffers: dict[str, tuple[mmap.mmap | memoryview, int]] = {}
+        # If set, this returns the file's bytes from a start to an end, in place of buffers.
+        self.read_range: Callable[[int, int], NDArray[np.uint8]] | None = None
 
     def use_file(self, mapping: mmap.mmap) -> None:
         """Read every array from mapping, which has the segment's whole file."""
@@ -61,32 +64,42 @@ class MappedSegment:
                 raise SnapshotError(f"the array {name} does not fit in {self.path}")
             self.buffers[name] = mapping, array.byte_offset
 
-    def read_array(self, name: str) -> NDArray[Any]:
-        """Return the array called name. A bitmap is unpacked to one byte per bit.
+    def read_array(self, name: str, start: int = 0) -> NDArray[Any]:
+        """Return the array called name from index start on. A bitmap has one byte per bit.
 
         A sparse or narrow array is decoded, and that of an identifier is computed if left out.
         """
         array = self.description.arrays.get(name)
         if array is None and name + SPARSE_SUFFIXES[0] in self.description.arrays:
-            present, _, values = (self.read_array(name + suffix) for suffix in SPARSE_SUFFIXES)
-            indexes = np.flatnonzero(present.view(np.bool_))
-            if len(indexes) != len(values) - 1:
-                raise SnapshotError(f"{name} in {self.path} has the wrong number of values")
-            codes: NDArray[Any] = np.full(len(present), values[-1])
-            codes[indexes] = values[:-1]
-            return codes
+            return self._read_sparse_array(name, start)
         if array is None and name + NARROW_SUFFIXES[0] in self.description.arrays:
-            return self._read_narrow_array(name)
+            return self._read_narrow_array(name)[start:]
         if array is None:
-            return compute_ordinals(self.read_array("offsets"))
-        if name not in self.buffers:
+            return compute_ordinals(self.read_array("offsets"))[start:]
+        first_byte, end_byte = start * array.bit_width // 8, -(-array.length * array.bit_width // 8)
+        if self.read_range:
+            content = self.read_range(array.byte_offset + first_byte, array.byte_offset + end_byte)
+        elif name in self.buffers:
+            mapping, offset = self.buffers[name]
+            content = np.frombuffer(mapping, np.uint8, end_byte - first_byte, offset + first_byte)
+        else:
             raise SnapshotError(f"{name} of {self.path} is not in memory")
-        mapping, offset = self.buffers[name]
         if array.bit_width == 1:
-            packed = np.frombuffer(mapping, np.uint8, -(-array.length // 8), offset)
-            return np.unpackbits(packed, count=array.length, bitorder="little")
-        dtype = f"<u{array.bit_width // 8}"
-        return np.frombuffer(mapping, dtype, array.length, offset)
+            bit_count = array.length - 8 * first_byte
+            return np.unpackbits(content, count=bit_count, bitorder="little")[start % 8 :]
+        return content.view(f"<u{array.bit_width // 8}")
+
+    def _read_sparse_array(self, name: str, start: int) -> NDArray[Any]:
+        present_name, _, values_name = (name + suffix for suffix in SPARSE_SUFFIXES)
+        present = self.read_array(present_name, start).view(np.bool_)
+        indexes = np.flatnonzero(present)
+        first_value = self.description.arrays[values_name].length - 1 - len(indexes)
+        if not 0 <= first_value <= start:
+            raise SnapshotError(f"{name} in {self.path} has the wrong number of values")
+        values = self.read_array(values_name, first_value)
+        codes: NDArray[Any] = np.full(len(present), values[-1])
+        codes[indexes] = values[:-1]
+        return codes
 
     def _read_narrow_array(self, name: str) -> NDArray[Any]:
         base, differences = (self.read_array(name + suffix) for suffix in NARROW_SUFFIXES)

@@ -1,5 +1,6 @@
 """Copies ranges of a segment file into memory that nothing can change, and verifies them there."""
 
+import errno
 import fcntl
 import functools
 import logging
@@ -16,6 +17,8 @@ from riverbend.storage.huge_pages import allocate_huge_pages, map_descriptor
 from riverbend.system.memory_limits import may_swap
 
 _logger = logging.getLogger(__name__)
+# A load that fails with one of these casts no doubt on the snapshot's files.
+EXHAUSTION_ERRORS = (errno.ENOMEM, errno.ENOSPC, errno.EFBIG, errno.EMFILE, errno.ENFILE)
 _SEALS = fcntl.F_SEAL_WRITE | fcntl.F_SEAL_GROW | fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_SEAL
 # Python has no name for it.
 _MAP_LOCKED = 0x2000

@@ -23,8 +23,9 @@ from riverbend.storage.format import (
     parse_manifest,
 )
 from riverbend.storage.mapped_segment import MappedSegment, compute_ordinals, map_file
-from riverbend.storage.tiles.builder import TileSource, build_tile_set
+from riverbend.storage.tiles.builder import build_tile_set
 from riverbend.storage.tiles.layouts import TileLayout, list_tile_layouts
+from riverbend.storage.tiles.sources import StoredTable, TileSource
 from riverbend.storage.tiles.tile_set import TileSet, decode_arrays
 from riverbend.storage.validation import validate_arrays, validate_manifest, validate_row_totals
 
@@ -70,17 +71,17 @@ class Snapshot:
     def get_tile_set(self, segment_index: int, layout: TileLayout) -> TileSet:
         """Return the tiles of the attached chunks or, after map_files, all tiles of layout."""
         if (key := (segment_index, layout)) not in self._tile_sets:
-            source = self.get_tile_source(segment_index)
-            self._tile_sets[key] = build_tile_set(source, layout) if self.reads_files else TileSet()
+            self._tile_sets[key] = (
+                build_tile_set(self.tile_source, *key) if self.reads_files else TileSet()
+            )
         return self._tile_sets[key]
 
-    def get_tile_source(self, segment_index: int) -> TileSource:
-        """Return the stored arrays from which a segment's tiles are derived."""
-        tables = {
-            table.schema.table: (table.columns, table.segments[segment_index])
-            for table in self._tables.values() or (self,)
-        }
-        return TileSource(self.manifest, self.row_digest, segment_index, tables)
+    @functools.cached_property
+    def tile_source(self) -> TileSource:
+        """The stored arrays from which tiles are derived."""
+        tables = self._tables.values() or (self,)
+        arrays = {item.schema.table: StoredTable(item.columns, item.segments) for item in tables}
+        return TileSource(self.manifest, self.row_digest, arrays)
 
     def map_files(self) -> None:
         """Read all arrays from the files themselves, which a worker never does."""

@@ -17,7 +17,6 @@ from riverbend.owner.compute import tasks
 from riverbend.owner.compute.plan_cache import MAX_PLAN_COUNT, PlannedStatistic
 from riverbend.storage.snapshot import Snapshot
 from riverbend.storage.tiles.groups import list_chunk_groups, select_tile_groups
-from riverbend.storage.tiles.heavy_region import compute_heavy_capacity
 from riverbend.system.caches import LruCache
 
 _logger = logging.getLogger(__name__)
@@ -26,10 +25,6 @@ COMPILER_TIMEOUT_SECONDS = 6.0
 # After a timeout, a worker only loads stored object code for this long. Otherwise a compiler that
 # always hangs would block it once for each statistic.
 _PAUSE_SECONDS = 600.0
-# In a backlog, a run's padding is about this many times what one patient adds to its scan.
-_PADDING_FACTOR = 400
-# A lone run saves far less, so a segment's heavy tiles also have this limit.
-_MAX_HEAVY_SECONDS = 0.05
 
 
 class CompiledPlan(NamedTuple):
@@ -77,15 +72,9 @@ class CompiledPlans:
             # The compiler reads no row and no text, so its messages depend on no patient.
             _logger.error("a plan could not be compiled", extra={"error": repr(error)[:500]})
             return None
-        row_limit = max(table.get_patient_row_limit() for table in snapshot.schema.list_tables())
-        heavy_seconds = compute_heavy_capacity(0, row_limit, b"") * compiled.heavy_step_seconds
-        patient_seconds = compiled.count_scan_seconds() + compiled.count_binding_seconds()
-        saved_seconds = _PADDING_FACTOR * (statistic.limits.patient_seconds - patient_seconds)
-        is_slower = heavy_seconds > min(
-            saved_seconds / max(len(snapshot.segments), 1), _MAX_HEAVY_SECONDS
-        )
-        if is_slower or compiled.scratch_bytes > MAX_VECTOR_SCRATCH_BYTES:
+        if compiled.scratch_bytes > MAX_VECTOR_SCRATCH_BYTES:
             return None
+        patient_seconds = compiled.count_scan_seconds() + compiled.count_binding_seconds()
         groups = select_tile_groups(snapshot.schema, compiled.columns, compiled.layouts)
         min_bytes = compute_min_memory_bytes(compiled.scratch_bytes)
         limits = replace(

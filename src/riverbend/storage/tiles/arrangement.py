@@ -6,7 +6,7 @@ and exchanging her with a uniformly drawn member. So for each order without her 
 likely one with her that differs in at most two tiles, both of her class. Without the permutation,
 or without the new tile, she would shift every later patient to another lane.
 
-Heavy patients are in ascending order of their row counts. Their tiles take a fixed time.
+Heavy patients, and then pooled ones, are in ascending order of height, as heavy_region.py needs.
 """
 
 from collections.abc import Sequence
@@ -33,17 +33,18 @@ class Arrangement(NamedTuple):
 
 def arrange_members(
     row_counts: Sequence[NDArray[Any]],
+    is_pooled: NDArray[Any],
     partitions: NDArray[Any],
     partition_count: int,
     secret_ranks: NDArray[Any],
 ) -> Arrangement:
     """All arrays are per member, and row_counts is by table. secret_ranks orders each class."""
-    total_counts = np.sum(row_counts, axis=0)
-    is_heavy = np.max(row_counts, axis=0) > LIGHT_ROW_LIMIT
+    heights = np.max(row_counts, axis=0)
+    is_heavy = is_pooled | (heights > LIGHT_ROW_LIMIT)
     regions = 2 * partitions.astype(np.int64) + is_heavy
-    classes = np.where(is_heavy, 0, _classify_row_counts(total_counts))
+    classes = np.where(is_heavy, is_pooled, _classify_row_counts(np.sum(row_counts, axis=0)))
     classes += regions << int(classes.max(initial=0)).bit_length()
-    order = sort_rows([classes, np.where(is_heavy, total_counts, secret_ranks)])
+    order = sort_rows([classes, np.where(is_heavy, heights, secret_ranks)])
     first_members = np.flatnonzero(mark_changes(classes.take(order)))
     sizes = np.diff(first_members, append=len(order))
     first_tiles = np.append(0, (-(-sizes // LANE_COUNT)).cumsum())

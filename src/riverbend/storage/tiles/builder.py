@@ -6,20 +6,15 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from riverbend.storage.format import (
-    ARRAY_ALIGNMENT,
-    FILE_PADDING,
-    Manifest,
-    StoredColumn,
-    get_bit_width,
-)
-from riverbend.storage.mapped_segment import MappedSegment
+from riverbend.storage.format import ARRAY_ALIGNMENT, FILE_PADDING
 from riverbend.storage.sorting import mark_changes, sort_rows
 from riverbend.storage.tiles.arrangement import arrange_members
-from riverbend.storage.tiles.heavy_region import compute_heavy_capacity
+from riverbend.storage.tiles.heavy_region import compute_capacity
 from riverbend.storage.tiles.layouts import TileLayout, list_tile_layouts
+from riverbend.storage.tiles.sources import TileSource
 from riverbend.storage.tiles.tile_set import (
     CAPACITY_NAME,
+    HEAVY_ROW_LIMIT,
     LANE_COUNT,
     LIGHT_ROW_LIMIT,
     PARTITIONS_NAME,
@@ -34,23 +29,14 @@ from riverbend.storage.tiles.tile_set import (
 _NO_ROW = 2**31 - 1
 
 
-class TileSource(NamedTuple):
-    """One segment of a snapshot."""
-
-    manifest: Manifest
-    row_digest: bytes
-    segment_index: int
-    # By table: its columns by name, and its arrays.
-    tables: dict[str, tuple[dict[str, StoredColumn], MappedSegment]]
-
-
 class _Members(NamedTuple):
     """The arrays are per member, which is one patient in one partition."""
 
     patients: NDArray[Any]
     partitions: NDArray[Any]
-    # By table, with one more: the member's first entry.
-    offsets: dict[str, NDArray[Any]]
+    # By table.
+    first_entries: dict[str, NDArray[Any]]
+    row_counts: dict[str, NDArray[Any]]
     # Per entry: its row. Without an index, entries are rows.
     rows: NDArray[Any] | None = None
 
@@ -61,36 +47,41 @@ class TileBuilder:
     The order follows from the snapshot alone, so that replicas can divide the tiles among them.
     """
 
-    def __init__(self, source: TileSource, layout: TileLayout) -> None:
+    def __init__(self, source: TileSource, segment_index: int, layout: TileLayout) -> None:
         self._source, self._layout = source, layout
-        _, segment = source.tables[layout.tables[0][0]]
-        seeds = segment.read_array(SEEDS_NAME)
+        layout_number = list_tile_layouts(source.manifest.schema).index(layout)
+        self._patients = source.select_patients(segment_index, layout_number)
         self._members = members = (
-            self._list_index_members() if layout.index_column else self._list_patients(len(seeds))
+            self._list_index_members() if layout.index_column else self._list_patients()
         )
         # The argument of arrangement.py needs an independent order in each partition.
-        layout_number = list_tile_layouts(source.manifest.schema).index(layout)
-        key = b"riverbend/tiles/%d/%d/%b" % (source.segment_index, layout_number, source.row_digest)
+        key = b"riverbend/tiles/%d/%d/%b" % (segment_index, layout_number, source.row_digest)
         ranks = np.frombuffer(hashlib.shake_128(key).digest(8 * len(members.patients)), "<i8")
-        row_counts = {name: np.diff(offsets) for name, offsets in members.offsets.items()}
+        is_pooled = self._patients.pooled_heights.take(members.patients) > 0
         self._lanes, partition_bounds = arrange_members(
-            list(row_counts.values()),
+            list(members.row_counts.values()),
+            is_pooled,
             members.partitions,
             layout.count_partitions(),
             ranks & 2**63 - 1,
         )
         self._lane_counts = {
             name: _take_or_zero(counts, self._lanes).reshape(-1, LANE_COUNT)
-            for name, counts in row_counts.items()
+            for name, counts in members.row_counts.items()
         }
+        seeds = self._patients.read_seeds().take(members.patients)
+        heavy_capacities = self._list_capacities(
+            is_pooled, b"%d/%d" % (segment_index, layout_number)
+        )
+        pooled_capacity = self._compute_pooled_capacity()
         # The arrays that belong to no one table, and every table's offsets.
         self.structure: Arrays = {
-            SEEDS_NAME: _take_or_zero(seeds.take(members.patients), self._lanes),
+            SEEDS_NAME: _take_or_zero(seeds, self._lanes),
             PARTITIONS_NAME: partition_bounds,
-            CAPACITY_NAME: np.array([self._compute_capacity()], "<u4"),
+            CAPACITY_NAME: np.ravel([(x, pooled_capacity) for x in heavy_capacities]).astype("<u4"),
         }
         for name, counts in self._lane_counts.items():
-            offsets = np.append(0, counts.max(axis=1).cumsum())
+            offsets = np.append(0, counts.max(axis=1, initial=0).cumsum())
             self.structure[get_offsets_name(name)] = offsets.astype("<u4")
         # By table, per slot: its row, or _NO_ROW. Only the last table's is kept.
         self._slot_rows: Arrays = {}
@@ -102,16 +93,18 @@ class TileBuilder:
         rows = self._slot_rows[table_name]
         if not column_name:
             return {get_presence_name(table_name): _pack_lanes(rows != _NO_ROW)}
-        column, codes = self._read_codes(table_name, column_name)
-        codes, names = _take_or_zero(codes, rows), list_column_array_names(table_name, column)
+        column = self._patients.get_column(table_name, column_name)
+        codes = self._patients.read_codes(table_name, column_name).take(rows, mode="clip")
         planes = [_pack_lanes(codes & 1 << bit) for bit in range(column.plane_count)]
-        return dict(zip(names, planes or [codes], strict=True))
+        return dict(
+            zip(list_column_array_names(table_name, column), planes or [codes], strict=True)
+        )
 
     def _locate_rows(self, table_name: str) -> NDArray[Any]:
         offsets = self.structure[get_offsets_name(table_name)].astype(np.int32)
         tiles = np.repeat(np.arange(len(offsets) - 1), np.diff(offsets))
         ordinals = (np.arange(len(tiles), dtype=np.int32) - offsets.take(tiles))[:, None]
-        first_entries = self._members.offsets[table_name].take(self._lanes)
+        first_entries = _take_or_zero(self._members.first_entries[table_name], self._lanes)
         rows = first_entries.reshape(-1, LANE_COUNT).take(tiles, axis=0)
         rows += ordinals
         if self._members.rows is not None:
@@ -121,51 +114,58 @@ class TileBuilder:
         np.copyto(rows, _NO_ROW, where=is_empty)
         return rows.ravel()
 
-    def _compute_capacity(self) -> int:
-        """A partition's heavy patients are heavy in the base layout, so its capacity holds."""
-        source = self._source
-        row_counts = np.array([np.diff(self._read_offsets(name)) for name in source.tables])
-        heavy_row_count = int(row_counts[:, row_counts.max(axis=0) > LIGHT_ROW_LIMIT].sum())
-        limits = (source.manifest.schema.get_table(name) for name, _ in self._layout.tables)
-        row_limit = max(table.get_patient_row_limit() for table in limits)
-        seed = source.manifest.threshold_seed.encode() or source.row_digest
-        secret = b"%d\0%b" % (source.segment_index, seed)
-        return compute_heavy_capacity(heavy_row_count, row_limit, secret)
+    def _list_capacities(self, is_pooled: NDArray[Any], name: bytes) -> list[int]:
+        """Return each partition's HeavyCapacity.step_count. A row is in one partition a layout."""
+        schema, members = self._source.manifest.schema, self._members
+        heights = np.max(list(members.row_counts.values()), axis=0)
+        heavy = np.flatnonzero((heights > LIGHT_ROW_LIMIT) & ~is_pooled)
+        partition_count = self._layout.count_partitions()
+        sums = np.bincount(members.partitions.take(heavy), heights.take(heavy), partition_count)
+        row_limit = max(schema.get_table(x).get_patient_row_limit() for x, _ in self._layout.tables)
+        if row_limit <= LIGHT_ROW_LIMIT:
+            return [0] * partition_count
+        limits = min(row_limit, HEAVY_ROW_LIMIT), len(list_tile_layouts(schema))
+        return [
+            compute_capacity(int(item), *limits, b"%b/%d/%b" % (name, index, self._source.secret))
+            for index, item in enumerate(sums)
+        ]
 
-    def _read_offsets(self, table_name: str) -> NDArray[Any]:
-        _, segment = self._source.tables[table_name]
-        return segment.read_array("offsets").astype(np.int32)
+    def _compute_pooled_capacity(self) -> int:
+        """No member is higher than her patient, so one capacity holds in all layouts."""
+        patients, tables = self._patients, self._source.manifest.schema.list_tables()
+        row_limit = max(table.get_patient_row_limit() for table in tables)
+        if row_limit <= HEAVY_ROW_LIMIT or not patients.hosted_pool:
+            return 0
+        secret = b"pool %d/%b" % (patients.hosted_pool.start, self._source.secret)
+        return compute_capacity(int(patients.pooled_heights.sum()), row_limit, 1, secret)
 
-    def _read_codes(self, table_name: str, column_name: str) -> tuple[StoredColumn, NDArray[Any]]:
-        columns, segment = self._source.tables[table_name]
-        if not (column := columns[column_name]).plane_count:
-            dtype = f"<u{get_bit_width(column.value_count) // 8}"
-            return column, segment.read_array(column_name).astype(dtype, copy=False)
-        codes = np.zeros(segment.description.row_count, np.uint8)
-        for bit in range(column.plane_count):
-            codes |= segment.read_array(f"{column_name}#{bit}") * np.uint8(1 << bit)
-        return column, codes
-
-    def _list_patients(self, count: int) -> _Members:
-        offsets = {name: self._read_offsets(name) for name, _ in self._layout.tables}
-        return _Members(np.arange(count), np.zeros(count, np.uint8), offsets)
+    def _list_patients(self) -> _Members:
+        patients = np.flatnonzero(self._patients.is_selected)
+        first_rows, row_counts = {}, {}
+        for name, _ in self._layout.tables:
+            counts = self._patients.count_rows(name)
+            first_rows[name] = (counts.cumsum(dtype=np.int32) - counts).take(patients)
+            row_counts[name] = counts.take(patients)
+        return _Members(patients, np.zeros(len(patients), np.uint8), first_rows, row_counts)
 
     def _list_index_members(self) -> _Members:
         [(table_name, _)] = self._layout.tables
-        partitions = self._assign_partitions(table_name)
-        rows = np.flatnonzero(partitions < self._layout.count_partitions())
+        partitions, row_counts = self._assign_partitions(), self._patients.count_rows(table_name)
+        is_selected = np.repeat(self._patients.is_selected, row_counts)
+        rows = np.flatnonzero(is_selected & (partitions < self._layout.count_partitions()))
         rows = rows.take(sort_rows([partitions.take(rows)]))
-        row_counts = np.diff(self._read_offsets(table_name))
         patients = np.repeat(np.arange(len(row_counts), dtype=np.int32), row_counts).take(rows)
         partitions = partitions.take(rows)
-        starts = np.flatnonzero(mark_changes(patients) | mark_changes(partitions))
-        offsets = {table_name: np.append(starts, len(rows)).astype(np.int32)}
-        return _Members(patients.take(starts), partitions.take(starts), offsets, rows)
+        starts = np.flatnonzero(mark_changes(patients) | mark_changes(partitions)).astype(np.int32)
+        entries = {table_name: starts}, {table_name: np.diff(starts, append=np.int32(len(rows)))}
+        return _Members(patients.take(starts), partitions.take(starts), *entries, rows)
 
-    def _assign_partitions(self, table_name: str) -> NDArray[Any]:
+    def _assign_partitions(self) -> NDArray[Any]:
         """Return each row's partition, or the number of partitions if the row is left out."""
         layout = self._layout
-        column, codes = self._read_codes(table_name, layout.index_column)
+        column_key = layout.tables[0][0], layout.index_column
+        column = self._patients.get_column(*column_key)
+        codes = self._patients.read_codes(*column_key)[:-1]
         if column.dictionary:
             distinct_codes = np.arange(column.value_count + 1)
         else:
@@ -187,9 +187,9 @@ def _pack_lanes(bits: NDArray[Any]) -> NDArray[Any]:
     return np.packbits(bits, bitorder="little").view("<u4")
 
 
-def build_tile_set(source: TileSource, layout: TileLayout) -> TileSet:
+def build_tile_set(source: TileSource, segment_index: int, layout: TileLayout) -> TileSet:
     """Return all arrays of layout in private memory."""
-    builder = TileBuilder(source, layout)
+    builder = TileBuilder(source, segment_index, layout)
     arrays = dict(builder.structure)
     for table_name, column_names in layout.tables:
         for column_name in ("", *column_names):

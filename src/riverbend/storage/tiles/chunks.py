@@ -5,13 +5,14 @@ That keeps NumPy, its temporary arrays and its interpreter lock out of the node.
 
 import contextlib
 import threading
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
 
 from riverbend.storage.array_groups import ArrayGroup
 from riverbend.storage.checksums import CheckedRange
+from riverbend.storage.format import SnapshotError
 from riverbend.storage.sealed_chunks import SealedChunk
 from riverbend.system.errors import UnavailableError
 from riverbend.system.task_processes import TaskProcess
@@ -21,11 +22,11 @@ _TIMEOUT_SECONDS = 300.0
 
 
 class TileTask(msgspec.Struct, frozen=True):
-    """Each group comes with its chunk's descriptor. The chunks of the targets are empty."""
+    """Each group comes with the descriptor of its empty chunk."""
 
     snapshot_directory: str
+    checksum_path: str
     segment_index: int
-    sources: list[tuple[ArrayGroup, int]]
     targets: list[tuple[ArrayGroup, int]]
 
 
@@ -34,19 +35,18 @@ class DerivedChunks(msgspec.Struct, frozen=True):
 
     ranges: list[CheckedRange]
     cpu_seconds: float
+    # If not empty, the process could not read or verify the snapshot.
+    damage: str = ""
 
 
 def derive_chunks(
-    snapshot_directory: Path,
-    segment_index: int,
-    sources: Iterable[tuple[ArrayGroup, SealedChunk]],
-    groups: Sequence[ArrayGroup],
+    snapshot_directory: Path, checksum_path: Path, segment_index: int, groups: Sequence[ArrayGroup]
 ) -> tuple[list[SealedChunk], float]:
     """Return the chunk of each of groups, and the CPU seconds of the other process."""
-    targets = [(group, SealedChunk()) for group in groups]
-    lists = ([(group, chunk.descriptor) for group, chunk in items] for items in (sources, targets))
-    task = TileTask(str(snapshot_directory), segment_index, *lists)
-    descriptors = [descriptor for _, descriptor in (*task.sources, *task.targets)]
+    chunks = [SealedChunk() for _ in groups]
+    descriptors = [chunk.descriptor for chunk in chunks]
+    targets = list(zip(groups, descriptors, strict=True))
+    task = TileTask(str(snapshot_directory), str(checksum_path), segment_index, targets)
     with contextlib.closing(TaskProcess("riverbend.storage.tiles.writer", descriptors)) as process:
         (timer := threading.Timer(_TIMEOUT_SECONDS, process.kill)).daemon = True
         timer.start()
@@ -57,6 +57,8 @@ def derive_chunks(
             raise UnavailableError(f"cannot derive tiles: {error}") from None
         finally:
             timer.cancel()
-    for (_, chunk), checked_range in zip(targets, result.ranges, strict=True):
+    if result.damage:
+        raise SnapshotError(result.damage)
+    for chunk, checked_range in zip(chunks, result.ranges, strict=True):
         chunk.seal([checked_range])
-    return [chunk for _, chunk in targets], result.cpu_seconds
+    return chunks, result.cpu_seconds

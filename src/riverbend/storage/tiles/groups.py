@@ -5,7 +5,7 @@ As in array_groups.py, the groups, their numbers and their nominal sizes follow 
 
 import functools
 import math
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Mapping
 
 from riverbend.model.schema import Schema
 from riverbend.storage.array_groups import ArrayGroup, count_code_bits, list_array_groups
@@ -55,19 +55,3 @@ def select_tile_groups(
         and all_layouts[group.layout_number] in layouts
         and (group.table_index, group.column) in keys
     }
-
-
-def list_source_groups(schema: Schema, tile_groups: Iterable[ArrayGroup]) -> list[ArrayGroup]:
-    """Return the stored groups from which tile_groups are derived."""
-    keys = set()
-    for group in tile_groups:
-        assert group.layout_number is not None
-        layout = list_tile_layouts(schema)[group.layout_number]
-        table_index = schema.list_tables().index(schema.get_table(layout.tables[0][0]))
-        keys |= {(table_index, layout.index_column), (group.table_index, group.column)}
-    return [
-        group
-        for group in list_array_groups(schema)
-        if not group.index_column
-        if not group.column or (group.table_index, group.column) in keys
-    ]

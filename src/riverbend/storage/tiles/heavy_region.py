@@ -1,30 +1,40 @@
-"""The public capacity of a segment's heavy tiles, for which a scan takes a fixed time.
+"""The public capacities of heavy tiles, for which a scan takes a fixed time.
 
-Heavy patients are in ascending order, and only the first tile has empty lanes. So the last tile
-has at most patient_row_limit steps, and any other at most the mean row count of the next one.
-Together that is at most the limit plus the heavy patients' rows over LANE_COUNT. The capacity is
-that sum with those rows rounded up. No region is ever full: more rows give a higher capacity.
+A member's height is her highest row count in any table. A patient whose height exceeds
+HEAVY_ROW_LIMIT is pooled: one segment's tiles hold all such patients of several segments, so that a
+scan pays for the highest possible patient only once.
+
+Heavy and pooled members are each in ascending order of height, and only their first tile has empty
+lanes. So the last tile is at most as high as their limit, and any other at most as high as the mean
+of the next one. Together that is at most the limit plus the sum of the heights over LANE_COUNT. A
+capacity is that bound, with the sum rounded up at secret thresholds. No region is ever full: more
+rows give a higher capacity. See journal/heavy-tiles.md.
 """
 
-import hmac
+import itertools
 
-from riverbend.storage.tiles.tile_set import LANE_COUNT, LIGHT_ROW_LIMIT
+from riverbend.storage.thresholds import count_passed_thresholds
+from riverbend.storage.tiles.tile_set import LANE_COUNT
 
-# Heavy patients with up to this many rows in a segment pass no threshold under any secret.
-# That is a tenth of a full one.
-COVERED_ROW_COUNT = 3 << 18
-# A patient passes a threshold with a probability of at most her rows over this distance.
-THRESHOLD_DISTANCE = 1 << 19
+# A patient at a region's limit passes one of its thresholds with at most 1 over this probability.
+THRESHOLD_PATIENT_COUNT = 32
+# A snapshot has one pool up to this sum of heights, and then one more for each such sum.
+POOL_ROW_COUNT = 1 << 21
 
 
-def compute_heavy_capacity(heavy_row_count: int, row_limit: int, secret: bytes) -> int:
-    """Return the most steps of heavy tiles, if each counts its highest table.
+def compute_capacity(height_sum: int, max_height: int, region_count: int, secret: bytes) -> int:
+    """Return the most steps of the tiles of members with height_sum, if each counts its height.
 
-    row_limit is the highest patient_row_limit. The result shows how many thresholds heavy_row_count
-    has passed, but not where they are.
+    One patient adds at most region_count times max_height to all sums that have such a capacity.
     """
-    if row_limit <= LIGHT_ROW_LIMIT:
-        return 0
-    offset = int.from_bytes(hmac.digest(secret, b"heavy", "sha256")) % THRESHOLD_DISTANCE
-    passed_count = max(-((COVERED_ROW_COUNT + offset - heavy_row_count) // THRESHOLD_DISTANCE), 0)
-    return row_limit + (COVERED_ROW_COUNT + (passed_count + 1) * THRESHOLD_DISTANCE) // LANE_COUNT
+    distance = THRESHOLD_PATIENT_COUNT * region_count * max_height
+    passed_count = count_passed_thresholds(height_sum, distance, secret)
+    return max_height + (passed_count + 1) * distance // LANE_COUNT
+
+
+def list_pools(height_sum: int, segment_count: int, secret: bytes) -> list[range]:
+    """Return the segments of each pool. height_sum is that of the snapshot's pooled patients."""
+    excess = max(height_sum - POOL_ROW_COUNT, 0)
+    count = min(count_passed_thresholds(excess, POOL_ROW_COUNT, secret) + 1, segment_count)
+    ends = (segment_count * index // count for index in range(count + 1))
+    return list(itertools.starmap(range, itertools.pairwise(ends)))

@@ -7,7 +7,7 @@ is one lane of one step, and has the index step * LANE_COUNT + lane. Codes are a
 
     seeds           16 bits, per lane of each tile: the patient's seed, or 0
     partitions      32 bits, two per partition and one more: its first light and first heavy tile
-    capacity        32 bits, once: the public bound on the steps of a partition's heavy tiles
+    capacity        32 bits, two per partition: its HeavyCapacity
     TABLE/offsets   32 bits, per tile and one more: the tile's first step
     TABLE/#present  bitmap, per slot: set if the slot has a row. Those are a lane's first steps.
     TABLE/NAME      get_bit_width(value_count) bits, per slot: the code, if plane_count is 0
@@ -18,7 +18,9 @@ Every column is dense, and the month column is left out. Each array starts at a 
 ARRAY_ALIGNMENT bytes, and is followed by at least FILE_PADDING readable bytes.
 
 A patient is heavy in a partition if she has over LIGHT_ROW_LIMIT rows of a table there. So a light
-tile has at most that many steps in each table, and a heavy one at most its patient_row_limit.
+tile has at most that many steps in each table. A patient with over HEAVY_ROW_LIMIT rows of a table
+is in the last heavy tiles of every partition that has a row of hers, and may be in those of another
+segment; see heavy_region.py. They have at most patient_row_limit steps.
 """
 
 from dataclasses import dataclass, field
@@ -31,7 +33,7 @@ from numpy.typing import NDArray
 from riverbend.storage.format import ARRAY_ALIGNMENT, FILE_PADDING, StoredColumn
 
 LANE_COUNT = 32
-LIGHT_ROW_LIMIT = 128
+LIGHT_ROW_LIMIT, HEAVY_ROW_LIMIT = 128, 512
 SEEDS_NAME, PARTITIONS_NAME, CAPACITY_NAME = "seeds", "partitions", "capacity"
 # A chunk starts with the name, type and length of each array, in JSON that spaces fill up.
 _HEADER_BYTES = 4096
@@ -63,6 +65,15 @@ class TileRanges(NamedTuple):
     heavy: range
 
 
+class HeavyCapacity(NamedTuple):
+    """Public bounds on the steps of a partition's heavy tiles, if each counts its highest table."""
+
+    # Of those whose patients have at most HEAVY_ROW_LIMIT rows. Each exceeds LIGHT_ROW_LIMIT steps.
+    step_count: int
+    # Of the others, even if each counts at least HEAVY_ROW_LIMIT steps. Most segments have 0.
+    pooled_step_count: int
+
+
 @dataclass(frozen=True)
 class TileSet:
     """In a worker, arrays has only those of the chunks that its node has sent."""
@@ -74,12 +85,9 @@ class TileSet:
         first_light, first_heavy, end = self.arrays[PARTITIONS_NAME][2 * partition :][:3].tolist()
         return TileRanges(range(first_light, first_heavy), range(first_heavy, end))
 
-    def get_heavy_capacity(self) -> int:
-        """Return the most steps of a partition's heavy tiles, if each counts its highest table.
-
-        This is public, and so is the number of tiles that it allows: one per LIGHT_ROW_LIMIT steps.
-        """
-        return int(self.arrays[CAPACITY_NAME][0])
+    def get_heavy_capacity(self, partition: int = 0) -> HeavyCapacity:
+        """Return the capacity of partition."""
+        return HeavyCapacity(*self.arrays[CAPACITY_NAME][2 * partition :][:2].tolist())
 
 
 def encode_arrays(arrays: Arrays) -> list[bytes | memoryview]:

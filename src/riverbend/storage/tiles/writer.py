@@ -1,14 +1,19 @@
 """The process that executes a TileTask."""
 
+import functools
 import itertools
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
+import numpy as np
+from numpy.typing import NDArray
 from zlib_ng.zlib_ng import crc32
 
-from riverbend.storage.checksums import CheckedRange
+from riverbend.storage.checksums import PAGE_BYTES, CheckedRange, read_checksums
+from riverbend.storage.format import SnapshotError
 from riverbend.storage.huge_pages import allocate_huge_pages
-from riverbend.storage.sealed_chunks import map_chunk
+from riverbend.storage.sealed_chunks import EXHAUSTION_ERRORS
 from riverbend.storage.snapshot import Snapshot, read_manifest
 from riverbend.storage.tiles.builder import TileBuilder
 from riverbend.storage.tiles.chunks import DerivedChunks, TileTask
@@ -18,22 +23,47 @@ from riverbend.system.cores import lower_priority
 from riverbend.system.task_processes import serve_tasks
 
 
-def _execute_task(task: TileTask) -> DerivedChunks:
-    directory, ranges = Path(task.snapshot_directory), []
+def _read_checked_range(
+    task: TileTask, snapshot: Snapshot, segment_index: int, start: int, end: int
+) -> NDArray[np.uint8]:
+    """Return a private copy of a range of a segment's file, which has been verified there."""
+    segment, first = snapshot.segments[segment_index], start - start % PAGE_BYTES
+    pages = first, min(end + -end % PAGE_BYTES, segment.description.size)
+    try:
+        source = Path(task.checksum_path), snapshot.manifest, segment_index
+        [checked_range] = read_checksums(*source, [pages])
+        content = np.fromfile(segment.path, np.uint8, pages[1] - first, offset=first)
+    except OSError as error:
+        if error.errno in EXHAUSTION_ERRORS:
+            raise
+        raise SnapshotError(f"cannot read {segment.path}: {error}") from None
+    checked_range.verify_content(content.data)
+    return content[start - first : end - first]
+
+
+def _write_chunks(task: TileTask) -> Iterator[CheckedRange]:
+    directory = Path(task.snapshot_directory)
     snapshot = Snapshot(directory, *read_manifest(directory))
-    for group, descriptor in task.sources:
-        snapshot.attach_chunk(task.segment_index, group, map_chunk(descriptor))
+    for table in snapshot.tile_source.tables.values():
+        for index, segment in enumerate(table.segments):
+            segment.read_range = functools.partial(_read_checked_range, task, snapshot, index)
     for number, targets in itertools.groupby(task.targets, lambda item: item[0].layout_number):
         assert number is not None
         layout = list_tile_layouts(snapshot.schema)[number]
-        builder = TileBuilder(snapshot.get_tile_source(task.segment_index), layout)
+        builder = TileBuilder(snapshot.tile_source, task.segment_index, layout)
         for group, descriptor in targets:
             arrays = builder.structure
             if group.table_index is not None:
-                table = snapshot.schema.list_tables()[group.table_index]
-                arrays = builder.build_arrays(table.table, group.column)
-            ranges.append(_write_arrays(descriptor, arrays))
-    return DerivedChunks(ranges, time.process_time())
+                table_name = snapshot.schema.list_tables()[group.table_index].table
+                arrays = builder.build_arrays(table_name, group.column)
+            yield _write_arrays(descriptor, arrays)
+
+
+def _execute_task(task: TileTask) -> DerivedChunks:
+    try:
+        return DerivedChunks(list(_write_chunks(task)), time.process_time())
+    except SnapshotError as error:
+        return DerivedChunks([], 0, str(error))
 
 
 def _write_arrays(descriptor: int, arrays: Arrays) -> CheckedRange:

@@ -6,7 +6,6 @@ particular a running job pins nothing, since its end would show its unpadded tim
 
 import asyncio
 import collections
-import errno
 import itertools
 import math
 import resource
@@ -30,7 +29,7 @@ from riverbend.storage.array_groups import (
     list_part_segments,
 )
 from riverbend.storage.format import SEGMENT_ROW_COUNT, SnapshotError
-from riverbend.storage.sealed_chunks import SealedChunk, close_unused_chunks
+from riverbend.storage.sealed_chunks import EXHAUSTION_ERRORS, SealedChunk, close_unused_chunks
 from riverbend.storage.thresholds import SMALL_ROW_COUNT, is_small_snapshot
 from riverbend.storage.tiles.groups import list_chunk_groups
 from riverbend.system.configuration import NodeConfig
@@ -51,7 +50,6 @@ _DESCRIPTORS_PER_CHUNK = 4
 _REHASH_INTERVAL_SECONDS, _REHASH_BYTES_PER_SECOND = 2.0, 16e6
 # The counts of uses are halved when one reaches this, so that old popularity fades.
 _MAX_USE_COUNT = 4096
-_EXHAUSTION_ERRORS = (errno.ENOMEM, errno.ENOSPC, errno.EFBIG, errno.EMFILE, errno.ENFILE)
 
 Load = asyncio.Future[SealedChunk]
 
@@ -373,7 +371,7 @@ class ArrayCache:
             complete_future(load, chunk)
 
     def _report_failure(self, snapshot_id: str, cause: Exception) -> RiverbendError:
-        is_read_error = isinstance(cause, OSError) and cause.errno not in _EXHAUSTION_ERRORS
+        is_read_error = isinstance(cause, OSError) and cause.errno not in EXHAUSTION_ERRORS
         if is_read_error or isinstance(cause, SnapshotError):
             self.on_damage(snapshot_id)
         return UnavailableError(f"cannot load snapshot {snapshot_id}: {type(cause).__name__}")
