@@ -114,7 +114,7 @@ def measure_case(case: Case, snapshot: Snapshot, codes: Codes, timer: Timer) -> 
     run = BoundRun(compiled, parameters)
     run.partition = run.partition._replace(number=0)
     results = [compiled.count_scan_seconds(), compiled.count_binding_seconds()]
-    low_count, high_count = (kernel.max_step_count for kernel in compiled.kernels)
+    low_count, high_count = (compiled.kernels[index].max_step_count for index in (0, -1))
 
     def measure_step_seconds(region: str, tile_count: int, step_count: int) -> float:
         shape = tile_count, step_count, tiles.LANE_COUNT
@@ -126,7 +126,7 @@ def measure_case(case: Case, snapshot: Snapshot, codes: Codes, timer: Timer) -> 
     shapes = (1, high_count), (_LOW_TILE_COUNT, low_count + 1)
     heavy_seconds = max(measure_step_seconds("heavy", *shape) for shape in shapes)
     results += compiled.kernels[0].count_tile_seconds(), light_seconds
-    results += 1000 * compiled.heavy_step_seconds, 1000 * heavy_seconds
+    results += 1000 * max(compiled.heavy_step_seconds), 1000 * heavy_seconds
     return results
 
 

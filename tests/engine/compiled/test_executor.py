@@ -170,9 +170,16 @@ def test_heavy_tiles_take_the_time_of_their_capacity(snapshot, monkeypatch):
     )
     passes.scan_morsels([run], [Morsel(0, "heavy")], pads_heavy_tiles=True)
     capacity = snapshot.get_tile_set(0, run.partition.layout).get_heavy_capacity()
-    seconds = capacity * statistic.heavy_step_seconds + passes.HEAVY_OVERHEAD_SECONDS
-    assert times[-1] - times[1] == pytest.approx(seconds, abs=4e-6)
-    assert len(times) > 10
+    seconds = np.dot(capacity, statistic.heavy_step_seconds) + passes.HEAVY_OVERHEAD_SECONDS
+    assert times[-1] - times[2] == pytest.approx(seconds, abs=4e-6)
+    assert len(times) > 10 and all(capacity)
+
+
+def test_only_pooled_tiles_are_counted_at_the_cost_of_the_highest_patient(snapshot):
+    statistic = compile_here(compile_sql(build_search_sql(LINKS[1])), {}, snapshot)
+    assert [kernel.max_step_count for kernel in statistic.kernels] == [128, 512, 16_384]
+    step_seconds, pooled_step_seconds = statistic.heavy_step_seconds
+    assert step_seconds == statistic.kernels[1].count_step_seconds() < pooled_step_seconds
 
 
 @pytest.mark.parametrize(

@@ -26,7 +26,7 @@ from riverbend.query.limits import MAX_OWN_TEXT_COUNT
 from riverbend.query.plan import Plan
 from riverbend.query.render.expression_sql import Parameters
 from riverbend.storage.snapshot import Snapshot
-from riverbend.storage.tiles.tile_set import LIGHT_ROW_LIMIT
+from riverbend.storage.tiles.tile_set import LIGHT_ROW_LIMIT, HeavyCapacity
 
 _DriverType = ctypes.CFUNCTYPE(None, *[ctypes.c_int64] * 4)
 
@@ -47,16 +47,21 @@ class CompiledStatistic:
         arguments = (item for kernel in self.kernels for item in kernel.arguments)
         self.inputs = tuple(dict.fromkeys([self.partition, *arguments]))
         self.scratch_bytes = max(mmap.PAGESIZE, *(kernel.scratch_bytes for kernel in self.kernels))
-        # The most time of a heavy tile, for each step of its highest table. Sorts cost most in the
-        # highest tiles, and the work for each patient in the lowest, which are like light ones.
-        self.heavy_step_seconds = max(
-            x.count_tile_seconds() / x.max_step_count for x in self.kernels
-        )
+        self._light_count = sum(x.max_step_count <= LIGHT_ROW_LIMIT for x in self.kernels)
+        # The most time for each step of a HeavyCapacity. Sorts cost most in the highest tiles, and
+        # the work for each patient in the lowest, which are like light ones.
+        step_seconds = [kernel.count_step_seconds() for kernel in self.kernels]
+        self.heavy_step_seconds = max(step_seconds[: self._light_count + 1]), max(step_seconds)
 
     def count_scan_seconds(self, splits_segments: bool = True) -> float:
         """Return the most time that one patient adds to one run's scan of any light morsels."""
         kernels = (self.kernels[index] for index in self.list_kernel_indexes("light"))
         return max(kernel.count_patient_seconds(splits_segments) for kernel in kernels)
+
+    def count_heavy_seconds(self, capacity: HeavyCapacity) -> float:
+        """Return the most time of one run's scan of heavy tiles that fit capacity."""
+        step_seconds, pooled_step_seconds = self.heavy_step_seconds
+        return capacity.step_count * step_seconds + capacity.pooled_step_count * pooled_step_seconds
 
     def count_binding_seconds(self) -> float:
         """Return the most time that one patient's own texts add to the binding of one run."""
@@ -69,8 +74,8 @@ class CompiledStatistic:
     def list_kernel_indexes(self, region: str) -> range:
         """Return the indexes of the kernels that share the tiles of a region."""
         if region == "heavy":
-            return range(len(self.kernels))[-1:]
-        return range(1 + (self.kernels[0].max_step_count < LIGHT_ROW_LIMIT))
+            return range(min(self._light_count, len(self.kernels) - 1), len(self.kernels))
+        return range(self._light_count)
 
     def execute(self, parameters: Parameters) -> NDArray[np.int64]:
         """Return the exact components over all patients."""

@@ -35,8 +35,8 @@ SHARED_BLOCK_STEP_COUNT = 512
 # Native code returns to Python after this many steps of all runs, so that signal handlers run.
 _CALL_STEP_COUNT = 1 << 18
 _MAX_BLOCK_LIST_COUNT = 1024
-# The most time that Python takes for a heavy morsel.
-HEAVY_OVERHEAD_SECONDS = 1e-4
+# The most time that Python takes for the blocks of a heavy morsel.
+HEAVY_OVERHEAD_SECONDS = 5e-5
 _thread_state = threading.local()
 
 
@@ -219,10 +219,12 @@ def _describe_calls(
 
 def _scan_morsel(runs: Sequence[BoundRun], morsel: Morsel, pads_heavy_tiles: bool) -> None:
     """Add a morsel to runs, which have one snapshot and one partition."""
-    start_time = cpu_time = time.thread_time()
+    cpu_time = time.thread_time()
     statistic, partition = runs[0].statistic, runs[0].partition
     tile_set = statistic.snapshot.get_tile_set(morsel.segment_index, partition.layout)
     calls = _describe_calls(runs, tile_set, morsel.region)
+    # No row affects the time up to here.
+    start_time = time.thread_time() if morsel.region == "heavy" else cpu_time
     step_count = SHARED_BLOCK_STEP_COUNT if runs[1:] else _CALL_STEP_COUNT
     blocks = _get_blocks(statistic.snapshot, tile_set, partition, morsel, step_count)
     count = max(_CALL_STEP_COUNT // step_count // len(runs), 1)
@@ -233,8 +235,12 @@ def _scan_morsel(runs: Sequence[BoundRun], morsel: Morsel, pads_heavy_tiles: boo
         statistic.scan_blocks(_get_address(table), len(table), _get_address(piece), len(piece))
         cpu_time = _divide_cpu_time([call[0] for call in calls], table[:, -1].tolist(), cpu_time)
     if pads_heavy_tiles and morsel.region == "heavy":
-        _pad_heavy_tiles(runs, tile_set, start_time)
-        _divide_cpu_time(runs, [run.statistic.heavy_step_seconds for run in runs], cpu_time)
+        capacity = tile_set.get_heavy_capacity(partition.number)
+        durations = [run.statistic.count_heavy_seconds(capacity) for run in runs]
+        end_time = start_time + sum(durations) + HEAVY_OVERHEAD_SECONDS * any(capacity)
+        while time.thread_time() < end_time:
+            pass
+        _divide_cpu_time(runs, durations, cpu_time)
 
 
 def _divide_cpu_time(runs: Sequence[BoundRun], weights: Sequence[float], cpu_time: float) -> float:
@@ -247,13 +253,6 @@ def _divide_cpu_time(runs: Sequence[BoundRun], weights: Sequence[float], cpu_tim
     for run, weight in zip(runs, weights, strict=True):
         run.meter.cpu_seconds += factor * weight
     return end_time
-
-
-def _pad_heavy_tiles(runs: Sequence[BoundRun], tile_set: TileSet, start_time: float) -> None:
-    step_seconds = sum(run.statistic.heavy_step_seconds for run in runs)
-    end_time = start_time + tile_set.get_heavy_capacity() * step_seconds + HEAVY_OVERHEAD_SECONDS
-    while time.thread_time() < end_time:
-        pass
 
 
 def _scan_pairs(pairs: Iterable[tuple[BoundRun, Morsel]], pads_heavy_tiles: bool) -> None:

@@ -1,4 +1,4 @@
-"""Emits the LLVM IR of a plan: one kernel for light tiles, and one for all others."""
+"""Emits the LLVM IR of a plan: a kernel for light tiles, and one or two for heavy ones."""
 
 import functools
 import time
@@ -36,7 +36,7 @@ from riverbend.model.statistic import ParameterDomain
 from riverbend.query.limits import MAX_PATIENT_BYTES
 from riverbend.query.plan import Plan
 from riverbend.storage.snapshot import Snapshot
-from riverbend.storage.tiles.tile_set import LANE_COUNT, LIGHT_ROW_LIMIT
+from riverbend.storage.tiles.tile_set import HEAVY_ROW_LIMIT, LANE_COUNT, LIGHT_ROW_LIMIT
 
 # A kernel with all lanes needs at most this much scratch memory. Otherwise it takes lower tiles,
 # or one patient at a time.
@@ -45,6 +45,8 @@ MAX_VECTOR_SCRATCH_BYTES = 128 << 20
 CYCLE_SECONDS = 1 / 2.5e9
 # The tiles of a class differ in height by at most this share; see storage/tiles/arrangement.py.
 _CLASS_WIDTH = 1 / 8
+# Tiles up to HEAVY_ROW_LIMIT get their own kernel if the highest cost this much more per step.
+_MIDDLE_KERNEL_RATIO = 1.5
 DRIVER_NAME = "scan_blocks"
 _POINTERS = ("arrays", "arguments", "totals", "scratch")
 _INTEGERS = ("min_step_count", "first_tile", "end_tile")
@@ -88,6 +90,10 @@ class Kernel(NamedTuple):
         """Return the most time of one tile."""
         cycles = self.fixed_cycles + self.variable_cycles + self.lane_count * self.lane_cycles
         return cycles * LANE_COUNT / self.lane_count * CYCLE_SECONDS
+
+    def count_step_seconds(self) -> float:
+        """Return the most time of the highest tile, for each of its steps."""
+        return self.count_tile_seconds() / self.max_step_count
 
     def count_patient_seconds(self, splits_segments: bool) -> float:
         """Return the most time that one patient adds to a scan of the light tiles.
@@ -225,10 +231,15 @@ def emit_program(
         light_limit = min(LIGHT_ROW_LIMIT, row_limit)
         add_kernel(*((LANE_COUNT, -(-light_limit // divisor)) for divisor in (1, 4, 16, 64)))
         if not kernels or kernels[0].max_step_count < light_limit:
-            add_kernel((1, row_limit))
-        elif light_limit < row_limit:
+            add_kernel((1, light_limit))
+        if kernels and light_limit < row_limit:
             add_kernel((LANE_COUNT, row_limit), (1, row_limit))
-    if not kernels or kernels[-1].max_step_count < row_limit:
-        raise UnsupportedPlanError(f"one patient may need over {MAX_PATIENT_BYTES} bytes")
+        if not kernels or kernels[-1].max_step_count < row_limit:
+            raise UnsupportedPlanError(f"one patient may need over {MAX_PATIENT_BYTES} bytes")
+        if light_limit < HEAVY_ROW_LIMIT < row_limit:
+            light_seconds, top_seconds = (kernel.count_step_seconds() for kernel in kernels[-2:])
+            if top_seconds > _MIDDLE_KERNEL_RATIO * light_seconds:
+                add_kernel((LANE_COUNT, HEAVY_ROW_LIMIT), (1, HEAVY_ROW_LIMIT))
+    kernels.sort(key=lambda kernel: kernel.max_step_count)
     sources.append(_emit_driver(declarations))
     return Program("\n".join([*sources, *declarations.values(), _MODULE_SUFFIX]), kernels)

@@ -11,12 +11,13 @@ from msgspec.structs import replace
 from riverbend.engine.compiled.executor import CompiledStatistic, compile_plan
 from riverbend.engine.compiled.ir.function import UnsupportedPlanError
 from riverbend.engine.compiled.object_files import CompilerTimeoutError
-from riverbend.engine.compiled.program import MAX_VECTOR_SCRATCH_BYTES
 from riverbend.engine.memory import compute_min_memory_bytes
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.plan_cache import MAX_PLAN_COUNT, PlannedStatistic
 from riverbend.storage.snapshot import Snapshot
 from riverbend.storage.tiles.groups import list_chunk_groups, select_tile_groups
+from riverbend.storage.tiles.heavy_region import compute_capacity
+from riverbend.storage.tiles.tile_set import HeavyCapacity
 from riverbend.system.caches import LruCache
 
 _logger = logging.getLogger(__name__)
@@ -25,6 +26,10 @@ COMPILER_TIMEOUT_SECONDS = 6.0
 # After a timeout, a worker only loads stored object code for this long. Otherwise a compiler that
 # always hangs would block it once for each statistic.
 _PAUSE_SECONDS = 600.0
+# In a backlog, a run's padding is about this many times what one patient adds to its scan.
+_PADDING_FACTOR = 400
+# A plan whose smallest pool takes at most this long is always compiled.
+_MIN_POOL_SECONDS = 0.5
 
 
 class CompiledPlan(NamedTuple):
@@ -72,7 +77,12 @@ class CompiledPlans:
             # The compiler reads no row and no text, so its messages depend on no patient.
             _logger.error("a plan could not be compiled", extra={"error": repr(error)[:500]})
             return None
-        if compiled.scratch_bytes > MAX_VECTOR_SCRATCH_BYTES:
+        # The counts of a join that lists pairs ignore MAX_ENUMERATED_PAIRS, and give minutes.
+        capacity = compute_capacity(0, compiled.kernels[-1].max_step_count, 1, b"")
+        pool_seconds = compiled.count_heavy_seconds(HeavyCapacity(0, capacity))
+        if pool_seconds > max(
+            _PADDING_FACTOR * statistic.limits.patient_seconds, _MIN_POOL_SECONDS
+        ):
             return None
         patient_seconds = compiled.count_scan_seconds() + compiled.count_binding_seconds()
         groups = select_tile_groups(snapshot.schema, compiled.columns, compiled.layouts)

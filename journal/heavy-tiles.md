@@ -1,0 +1,53 @@
+# The fixed time of heavy tiles
+
+## Problem
+
+A patient with over 128 rows is in tiles whose scan is padded to a counted worst case. Every segment had one capacity of at least 57,344 steps, for all index partitions.
+That spin was two thirds of a compiled scan. Only 16,000 of those steps held rows in the base layout, and under 1,000 in a partition.
+The rest paid for the highest possible patient, 16,384 steps, and for the distance between thresholds.
+
+The counted time of a step is about four times the measured one, and 12 to 35 times for searched joins. So even a tight capacity is expensive.
+
+## What any design has to pay
+
+A time that hides one patient and never falls short must cover her worst case wherever she may be. So the highest patient's 16,384 steps are paid once for each set of tiles that could hold her.
+A rounded count that she changes with a probability of 1/32 has a distance of 32 times her rows, which is as many steps again.
+Summing the counts of several segments does not help while their tiles stay apart. Each segment's highest patient then needs a tile of her own, so she changes the sum by a whole tile, and the distance becomes 32 tiles.
+
+## Decision
+
+**Patients with over 512 rows are pooled** into the tiles of one segment, so a scan pays both terms once. The other heavy patients stay in their segment, where both terms follow from 512 rows.
+A patient is pooled by her rows in the whole table, and then in every partition. So any other patient adds at most 512 rows to each layout, and each partition can have its own capacity.
+
+| Limit for pooling | Least steps in a segment, with three layouts | Steps of the pool at 150 million rows | Both, for 19 segments |
+|--:|--:|--:|--:|
+| 256 | 1,024 | 122,000 | 141,000 |
+| **512** | 2,048 | 52,000 | 91,000 |
+| 1,024 | 4,096 | 36,000 | 114,000 |
+
+Sorts and searches cost two to six times more per step at 16,384 rows than at 512. Such plans get a third kernel for tiles up to 512, whose count applies outside the pool.
+
+## The argument
+
+Let L be the number of layouts. A patient's height in a partition is her highest row count in any table there.
+
+1. **Capacities hold.** Heavy members are sorted by height, so the steps are at most the limit plus the sum of the heights over 32. Pooled members are no higher in a partition than in the base layout, so one capacity holds for all.
+2. **Given the capacities, heavy tiles take a fixed time,** if the counted cycles hold. Her rows may change any of those tiles.
+3. **A light patient changes no capacity.** She is light in every partition, and is not pooled.
+4. **A patient with h rows, up to 512,** adds at most L × h to all sums together. Their thresholds are 32 × 512 × L apart, at secret offsets. So she changes any capacity with a probability of at most h / 512 / 32.
+5. **A pooled patient** changes only her pool's sum, whose thresholds are 32 times `patient_row_limit` apart. That is again at most 1/32.
+6. **Pools are bounded.** Beyond 2 million pooled rows, the number of pools grows at secret thresholds that are 2 million apart, up to one for each segment. That adds at most 1/128, and keeps a dataset of large patients from collapsing into one segment.
+
+The offsets follow from the hospital's secret, so a repeated import draws nothing new.
+The bound over all patients is the earlier 1/32. But a patient of 200 rows now passes a threshold with up to 1.2%, where it was 0.04%, and the earlier capacity passed none while under a tenth of the rows were heavy.
+
+## Rejected
+
+| Option | Reason |
+|---|---|
+| One region for all heavy patients of a dataset | A capacity for each partition needs a distance of 32 × 16,384 × L rows, which is 2.9 ms for every run of even the smallest hospital. One for all partitions makes every index scan pay for 6.7% of all rows. |
+| Laplace or Gaussian noise on the counts | At a total variation of 1/32, the shift that makes the count an upper bound is longer than the thresholds' distance. |
+| A light limit of 256, or one for each plan | At 150 million rows it saves about 170,000 counted steps, and adds about 128,000 as padding on each worker that has a part. Smaller hospitals only lose. |
+| Running heavy tiles inside a round's margin | The noise's offset is exactly what makes it positive with a probability of 1 − 1e-16, so none of it is spare. |
+| Padding each tile only to its worst case less p / 2 | It needs classes with a secret order, whose partly filled tiles take back most of the gain. |
+| Sleeping in place of the spin | On a shared core, the wait then follows the real CPU time. |
