@@ -107,7 +107,25 @@ Options that were not taken:
 The argument above sets no particular width: covering a loss of 8% needs a half width of 4%. The 51% follows from the assumed ratio, and "hundreds of patients" from the
 tenth of epsilon that the cut-off counts get.
 
+## One rule for every interval
+
+The special cases above left intervals that missed by default: a mean or quotient had no allowance, a histogram's bound was divided by a guessed concentration, and a rate covered only in extra columns.
+They were chosen while one interval had to serve as both the noise interval and the covering one. Since tables show both, that reason is gone.
+Now every patient that a release shows counts in full, and hidden patients at most double a total. Means, variances, quantiles, quotients and estimators all follow from that.
+
+| Large patients | Statistic | Before, no histogram | After | Before, histogram | After |
+|---|---|---|---|---|---|
+| None | mean | 96%; 1.2% | 100%; 52.4% | 96%; 1.2% | 100%; 34.9% |
+| 90 of 1,000 rows | mean | 0%; 1.1% | 100%; 50.3% | 100%; 12.2% | 100%; 39.0% |
+| 60 of 10,000 rows | mean | 0%; 1.0% | 100%; 44.0% | 94%; 57.1% | 100%; 57.1% |
+| 90 of 1,000 rows | filtered count | 100%; 47.0% | 100%; 47.0% | 100%; 148.7% | 100%; 79.1% |
+
+Each cell has the coverage and the half width, as above. The price is width: a mean or median that a limit can affect has no narrow interval without limits, and a filtered count of 2 million
+in a network of 23 million patients now ends at 2.77 million, not below 2.1. SQL that states its own limits pays nothing. Table 1 keeps winsorized means, since twice the sum would make every standardized difference useless.
+
+Two designs would narrow this, and were not built. A signed range of each clamped argument would bound its loss without the assumption, such as 20 years for each patient over a bound of 90.
+And the schema's `patient_row_limit` in the signed request would replace the 100,000 rows of a detected patient.
+
 ## The quotient of two columns
 
-[No release makes it right](bugs/separately-bounded-columns.md). Both columns now have finite intervals that cover, so the quotients that they allow
-include the true one. `request check` names the problem, and with a histogram the limit that removes it, before the charge.
+[No release makes it right](bugs/separately-bounded-columns.md), so a request whose limit would distort it is refused before any charge.

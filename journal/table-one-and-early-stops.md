@@ -13,6 +13,8 @@ The first 400 trials had given 92.2% for one of the latter. Deviations covered 9
 
 The interval of a difference is infinite if that of its deviation reaches 0. For geometric stays within bounds of 0 to 60, that was 57% of the intervals at epsilon 1 with 10,000 patients.
 No finite interval is valid there, since the released values are compatible with a deviation near 0 and unequal means.
+That holds for any method. Take n patients a group with a mean difference d and a deviation s. As s falls to 0, d / s grows without bound, while the distribution of the noised sums converges to that for s = 0.
+So an interval that covers in 95% for every s exceeds any finite limit in about 95% of the runs at s = 0, and noise leaves a small s nearly indistinguishable from that.
 
 ## Early stops
 

@@ -1,4 +1,4 @@
-# Two separately bounded columns divide to 1.0 for 0.1 (open)
+# Two separately bounded columns divide to 1.0 for 0.1
 
 An independent model tester confirmed this known issue. Each patient has 3 inpatient stays among 30 visits, and the bound is 3. Both columns are 3,000.
 
@@ -24,7 +24,12 @@ since it refuses documented SQL, and both choices are the columns of the table a
 9 of the 81 examples and evaluation statistics without a model have such a column. They would be charged and lose it, although a count is then a valid lower limit. It was rejected.
 By the second argument below, it would also miss the data in which few patients are cut off.
 
-## Why no fix exists
+**A refusal on evidence.** Chosen. `client/quotient_checks.py` finds the shown counts or sums whose rows are among another's, and counts on synthetic rows what the limit keeps of each.
+If that would more than double their quotient, the request is refused before anybody approves. Selecting the quotient too always satisfies it, since the two then share a sample.
+Of 201 request files, 8 have such a pair, which costs them 0.1 s, and none is refused. The factor is a judgment: 1.25 was tried first, and refused one benchmark statistic whose quotient is 1.6 times too high.
+That one still runs, with its notice and covering intervals. Approved requests are not checked, and no value changes.
+
+## Why no release avoids it
 
 1. **Within the row bound.** Take any rule that computes its totals from at most 3 rows of a patient for each aggregate, and counts the patients who have more. Give 500 patients 3 stays each, and 500 others
    either 57 or 597 equal outpatient visits. Whichever rows the rule keeps, every total and count is the same for both datasets, and so is the distribution of the result. The true quotients are 0.05 and 0.005,
@@ -39,4 +44,4 @@ The first argument covers many affected patients, for whom the result has its no
 **Wrong guess.** An earlier argument was that no release under this bound makes both the first column and the quotient right. On the first data, `count_if(x)` and `avg(x::INT)` give 3,000 and 0.106. That holds
 only if all patients are alike.
 
-**Tests.** In `tests/aggregator/test_result_claims.py`, `test_ratio_of_separate_counts_is_unbiased[columns]` is the expected failure, and `test_a_bounded_release_cannot_tell_two_quotients_apart` has the datasets of the first argument.
+**Tests.** In `tests/aggregator/test_result_claims.py`, `test_separate_columns_with_a_distorted_quotient_are_refused` has the refusal, and `test_a_bounded_release_cannot_tell_two_quotients_apart` has the datasets of the first argument.

@@ -63,7 +63,12 @@ def build_histogram(counts_by_end):
         ("SELECT sum(age) FROM visits ORDER BY 1", 100, ["no histogram", "histogram"]),
         (f"SELECT count(*) FROM visits WHERE {INPATIENT}", 10, ["no histogram", "histogram"]),
         (f"SELECT count_if({INPATIENT}) / count(*) FROM visits", 3, ["no histogram", "histogram"]),
-        ("SELECT avg(age) FROM visits", 100, ["histogram"]),
+        ("SELECT avg(age) FROM visits", 100, ["no histogram", "histogram"]),
+        ("SELECT stddev(age) FROM visits", 100, ["no histogram", "histogram"]),
+        ("SELECT median(age) FROM visits", 100, ["no histogram", "histogram"]),
+        ("SELECT count_if(age > 65) / count(*) FROM visits", 100, ["no histogram", "histogram"]),
+        # The large patients supply nearly all rows of this filter.
+        ("SELECT count(*) FROM visits WHERE age = 80", 20, ["histogram"]),
         # Many patients share the limit's bin, and few exceed the limit.
         ("SELECT avg(age) FROM visits", 60, ["histogram"]),
     ],
@@ -75,13 +80,6 @@ def test_intervals_cover_a_few_very_large_patients(cohort, sql, row_limit, metho
         assert len(outcomes[method]) == 100
         assert_coverage([item.is_covering for item in outcomes[method]], method, may_overcover=True)
         assert all(math.isfinite(item.relative_width) for item in outcomes[method])
-
-
-@pytest.mark.xfail(strict=True, reason="without a histogram, a mean has no allowance for them")
-def test_mean_covers_large_patients_whom_noise_hides(cohort):
-    statistic = build_statistic({"sql": "SELECT avg(age) FROM visits", "max_rows_per_patient": 100})
-    outcomes = run_trials(statistic, cohort, EPSILON, 100, random.Random(0))["no histogram"]
-    assert_coverage([item.is_covering for item in outcomes], "mean", may_overcover=True)
 
 
 @pytest.mark.parametrize("large_age", [0, 100])
@@ -104,13 +102,13 @@ def test_every_measure_covers_the_extreme_values_of_lost_rows(tmp_path, large_ag
     assert intervals["mean"][1] - intervals["mean"][0] == pytest.approx(100 * 100 / 302, abs=0.01)
 
 
-def test_undetected_cutoff_widens_totals_but_no_quotient():
+def test_undetected_cutoff_at_most_doubles_each_total():
     sql = """SELECT count(*) AS n, count(*) / 1000 AS thousands,
         round(count_if(age > 9) / count(*), 3) AS share FROM visits"""
     (noise,), (intervals,) = compute_intervals(compile_sql(sql, 3).release, [90_000, 45_000, 0])
     assert intervals["n"] == pytest.approx((noise["n"][0], 2 * noise["n"][1]), abs=50)
     assert intervals["thousands"][1] == pytest.approx(2 * noise["thousands"][1], abs=0.1)
-    assert intervals["share"] == noise["share"]
+    assert intervals["share"] == pytest.approx((0.25, 1), abs=0.01)
 
 
 def test_count_of_patients_grows_by_the_patients_who_were_cut_off():
@@ -123,13 +121,14 @@ def test_count_of_patients_grows_by_the_patients_who_were_cut_off():
     assert intervals[0]["n"] == (noise[0]["n"][0], noise[0]["n"][1] + count.high)
 
 
-def test_histogram_of_a_large_network_keeps_a_filtered_count_narrow():
+def test_histogram_of_a_large_network_narrows_a_filtered_count():
     release = compile_sql(f"SELECT count(*) AS n FROM visits WHERE {INPATIENT}", 20).release
     histogram = build_histogram({8: 20_000_000, 64: 3_000_000, 1024: 900})
     counts = combine_cutoff_counts(release, [[2_000_000, 0]], EPSILON)
     (bound,) = list_loss_bounds(release, counts, histogram)
     _, (intervals,) = compute_intervals(release, [2_000_000, 0], bounds=bound)
-    assert 2_020_000 < intervals["n"][1] < 2_100_000
+    assert intervals["n"][1] == pytest.approx(2_000_000 + sum(bound), abs=1000)
+    assert sum(bound) < 800_000
 
 
 def test_histogram_bounds_the_pairs_of_a_join():
@@ -157,8 +156,6 @@ def test_allowance_of_a_mean_does_not_depend_on_the_limit_within_its_bin(row_lim
     [
         "SELECT sum(age) AS n FROM visits",
         f"SELECT count(*) AS n FROM visits WHERE {INPATIENT}",
-        """SELECT count(*) AS n FROM visits a JOIN visits b
-            ON a.patient_id = b.patient_id AND a.admit_date < b.admit_date""",
     ],
 )
 def test_histogram_without_large_patients_widens_no_total(sql, cutoff_count, counts_by_end):
@@ -204,19 +201,7 @@ def run_clamped_trials(snapshot, **fields):
         yield LocalResult(draft, add_partials(plan.release, partials, EPSILON), {}, counts)
 
 
-@pytest.mark.parametrize(
-    ("function", "divisor"),
-    [
-        ("sum", 1),
-        pytest.param(
-            "avg",
-            30_000,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a mean has no allowance for clamping"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("function", "divisor"), [("sum", 1), ("avg", 30_000)])
 def test_interval_covers_undetected_clamping(cohort, function, divisor):
     sql = f"SELECT {function}(n) AS x FROM (SELECT count(*) AS n FROM visits GROUP BY patient_id)"
     expected = 3 * count_visits(cohort) / divisor
@@ -236,7 +221,16 @@ def test_clamping_widens_only_the_sums_that_it_can_affect():
     assert 0.99 * noise["total"][0] < intervals["total"][0] < noise["total"][0]
 
 
-def test_rate_without_limits_covers_undetected_clamping(cohort):
+def test_estimated_mean_covers_undetected_clamping(cohort):
+    sql = """SELECT count(*) AS patients, avg(n) AS mean, stddev(n) AS deviation
+        FROM (SELECT count(*) AS n FROM visits GROUP BY patient_id)"""
+    expected = count_visits(cohort) / 10_000
+    for result in run_clamped_trials(cohort, sql=sql, bounds={"n": [0, 100]}):
+        table = inference.estimate_mean(result, "mean", "deviation", "patients")
+        assert table["low"] < table["high_within_limits"] < expected < table["high"] < 2 * expected
+
+
+def test_rate_covers_undetected_clamping(cohort):
     sql = """SELECT count(*) AS stays, 5 * max(length_of_stay) AS years, max(sex) AS sex
         FROM (FROM visits WHERE sex <> 'U') GROUP BY patient_id"""
     fields = {"rate": {"events": "stays", "person_years": "years", "by": ["sex"]}}
@@ -244,7 +238,8 @@ def test_rate_without_limits_covers_undetected_clamping(cohort):
     bounds = {"stays": [0, 60], "years": [0, 12]}
     for result in run_clamped_trials(cohort, sql=sql, bounds=bounds, **fields):
         table = inference.estimate_rate(result, by=[])
-        assert table["high"] < expected < table["high_without_limits"] < 2.2 * table["high"]
-        assert table["low_without_limits"] <= table["low"]
+        limited_high = table["high_within_limits"]
+        assert limited_high < expected < table["high"] < 2.2 * limited_high
+        assert table["low"] <= table["low_within_limits"]
         ratio = inference.estimate_rate_ratio(result, "events", "person_years", "sex", by=[])
-        assert ratio["low_without_limits"] < ratio["low"] < ratio["high"] < 2
+        assert ratio["low"] < ratio["low_within_limits"] < ratio["high_within_limits"] < 2

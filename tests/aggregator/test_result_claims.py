@@ -6,11 +6,15 @@ from msgspec.structs import replace
 
 from riverbend.aggregator.combine import combine_partials
 from riverbend.aggregator.cutoffs import combine_cutoff_counts, list_cutoff_notices
+from riverbend.client.quotient_checks import refuse_distorted_quotients
 from riverbend.engine.reference.executor import prepare_statistic
+from riverbend.protocol.schema import load_default_schema
+from riverbend.query.compiler import compile_statistic
+from riverbend.system.errors import InvalidRequestError
 from tests.aggregator.simulation import simulate_partials
 from tests.aggregator.test_loss_bounds import compute_intervals
 from tests.aggregator.test_noised_selection import EPSILON, compile_release
-from tests.query.harness import NOISELESS_EPSILON, compile_sql
+from tests.query.harness import NOISELESS_EPSILON, compile_sql, make_statistic
 from tests.query.test_sql_cutoffs import DIED, run_statistic, write_patients
 
 
@@ -71,15 +75,26 @@ def test_rows_cut_off_from_few_patients_are_covered_or_detected():
     assert count.is_detected or low <= 11_000 <= high
 
 
+@pytest.mark.parametrize("column", ["count(*)", "sum(length_of_stay)"])
+def test_separate_columns_with_a_distorted_quotient_are_refused(column):
+    part = f"{column} FILTER (visit_type = 'inpatient')"
+    sql = f"SELECT sex, {part} AS part, {column} AS total {{}} FROM visits GROUP BY sex"
+
+    def check_request(extra_column, row_limit):
+        statistic = make_statistic(sql.format(extra_column), row_limit)
+        schema = load_default_schema()
+        refuse_distorted_quotients(statistic, compile_statistic(statistic, schema), schema)
+
+    with pytest.raises(InvalidRequestError, match=r"times too high.*select part / total"):
+        check_request("", 3)
+    check_request(", part / total", 3)
+    check_request("", 50)
+
+
 @pytest.mark.parametrize(
     "sql",
     [
-        pytest.param(
-            f"SELECT count_if({DIED}) AS x, count(*) AS divisor FROM visits",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="each column has its own sample of rows"
-            ),
-        ),
+        f"SELECT count_if({DIED}) AS x, count(*) AS divisor, x / divisor FROM visits",
         f"""SELECT deaths / stays AS x, 1 AS divisor
         FROM (SELECT count(*) AS deaths FROM visits WHERE {DIED}),
              (SELECT count(*) AS stays FROM visits)""",

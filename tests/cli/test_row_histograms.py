@@ -68,7 +68,7 @@ def test_histogram_advises_a_limit_and_narrows_intervals(cli, cluster, tmp_path)
     assert "row histogram" in report.notes[-1]
     *lines, cutoff_line, row_line = map(json.loads, path.read_text().splitlines())
     row_line["intervals"] = result.noise_intervals[0]
-    for bound in ([0, 0, 0.0], [-1, 0, 0.0]):
+    for bound in ([0, 0], [-1, 0]):
         edited_lines = [*lines, cutoff_line | {"loss_bound": bound}, row_line]
         path.write_text("".join(json.dumps(line) + "\n" for line in edited_lines))
         with pytest.raises(VerificationError, match="below the signed cut-off count"):

@@ -9,7 +9,7 @@ from riverbend.aggregator.combine import build_table, read_columns
 from riverbend.aggregator.cutoffs import CutoffCount
 from riverbend.aggregator.loss_bounds import LossBound, merge_loss_bounds
 from riverbend.aggregator.totals import Totals
-from riverbend.model.expressions import Constant, Expression, Operation, list_distinct_nodes
+from riverbend.model.expressions import Constant, Expression, Operation
 from riverbend.model.relations import (
     Filter,
     Group,
@@ -55,14 +55,10 @@ def _group_columns(
     release: ReleaseSpec, pairs: Sequence[tuple[CutoffCount, LossBound | None]]
 ) -> dict[_BoundsByCause, list[str]]:
     """Return the names of the columns that have the same bounds."""
-    quotients = _find_quotients(release)
     names: dict[_BoundsByCause, list[str]] = {}
     for column in release.columns:
         by_cause: dict[CutoffCause, list[LossBound]] = {}
         for count, bound in pairs:
-            # An allowance for hidden patients would leave no quotient useful.
-            if bound and column.source in quotients:
-                bound = LossBound(bound.max_count)
             if bound and (bound.max_count or bound.hidden_count) and column.name in count.columns:
                 by_cause.setdefault(count.cause, []).append(bound)
         if key := tuple((cause, merge_loss_bounds(items)) for cause, items in by_cause.items()):
@@ -72,31 +68,6 @@ def _group_columns(
 
 def _unite_intervals(first: tuple[Any, Any] | None, second: tuple[Any, Any] | None) -> Any:
     return first and second and (min(first[0], second[0]), max(first[1], second[1]))
-
-
-def _find_quotients(release: ReleaseSpec) -> set[Expression]:
-    """Return the columns that derive from a mean, a variance, a quantile or a noised divisor."""
-    noised: set[Expression] = set()
-    quotients: set[Expression] = set()
-
-    def has_noised_divisor(node: Expression) -> bool:
-        is_division = isinstance(node, Operation) and node.operator in ("divide", "integer_divide")
-        divisors = node.arguments[1:] if is_division and isinstance(node, Operation) else ()
-        return not noised.isdisjoint(list_distinct_nodes(*divisors))
-
-    for relation in reversed(list(walk_relation(release.output))):
-        if isinstance(relation, Scan):
-            columns = dict(zip(relation.sources, relation.columns, strict=True))
-            for measure in release.tables[relation.table_index].measures:
-                if column := columns.get(measure.name):
-                    noised.add(column)
-                    quotients.update([] if measure.function in ("count", "sum") else [column])
-        for column, sources in list_column_sources(relation):
-            nodes = list(list_distinct_nodes(*filter(None, sources)))
-            noised.update([] if noised.isdisjoint(nodes) else [column])
-            if not quotients.isdisjoint(nodes) or any(map(has_noised_divisor, nodes)):
-                quotients.add(column)
-    return quotients
 
 
 def open_biased_intervals(

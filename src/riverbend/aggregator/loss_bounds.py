@@ -1,6 +1,8 @@
-"""Bounds on what max_rows_per_patient and [bounds] have cut off. See docs/accuracy.md."""
+"""Bounds on what max_rows_per_patient and [bounds] have cut off. See docs/accuracy.md.
 
-import math
+There is one assumption: patients whom no release shows at most double a cell's total.
+"""
+
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -9,23 +11,16 @@ from riverbend.aggregator.row_histogram import RowHistogram
 from riverbend.model.release import Component, CutoffCause, ReleaseSpec
 from riverbend.model.schema import MAX_PATIENT_ROW_COUNT
 
-# Patients too few to detect are assumed to lose at most this many times a cell's kept total.
-_MAX_HIDDEN_RATIO = 1.0
-# Their share of a cell is assumed to be at most this many times their share of a histogram's rows.
-_MAX_CONCENTRATION = 10
-
 
 class LossBound(NamedTuple):
     """A cell has lost at most max_count + hidden_count rows, or patients for the cause "groups".
 
-    The second term is for patients whom noise hides. It applies only to counts and sums, and is
-    assumed to be at most hidden_ratio times the kept total. For the cause "clamping", it counts
-    the patients who can have a value outside the bounds.
+    The second term is for patients whom noise hides. For the cause "clamping", it counts the
+    patients who can have a value outside the bounds.
     """
 
     max_count: int
     hidden_count: int = 0
-    hidden_ratio: float = 0.0
 
 
 def get_row_limit(release: ReleaseSpec) -> int:
@@ -63,7 +58,7 @@ def list_loss_bounds(
 
 def _bound_loss(count: CutoffCount, max_rows: int) -> LossBound:
     max_count = count.high * max_rows
-    return LossBound(max_count) if count.is_detected else LossBound(0, max_count, _MAX_HIDDEN_RATIO)
+    return LossBound(max_count) if count.is_detected else LossBound(0, max_count)
 
 
 def _bound_loss_by_histogram(
@@ -73,23 +68,10 @@ def _bound_loss_by_histogram(
     hidden_count = histogram.bound_hidden_rows(row_limit, count.high)
     # The patients whom it hides never take the bound past that of _bound_loss.
     hidden_count = min(hidden_count, max(count.high * MAX_PATIENT_ROW_COUNT - max_count, 0))
-    possible_count = histogram.bound_patient_count(row_limit)
-    if count.is_detected and possible_count < count.low:
+    if count.is_detected and histogram.bound_patient_count(row_limit) < count.low:
         # The run has detected patients whom the histogram hides.
         return LossBound(max_count + hidden_count)
-    # Most patients in the bin that contains row_limit can be below it.
-    patient_count = histogram.bound_count_above_bin(row_limit) or possible_count
-    if count.is_detected or patient_count <= count.high:
-        ratio = _MAX_CONCENTRATION * hidden_count / max(histogram.count_other_rows(0), 1)
-        return LossBound(max_count, hidden_count, min(ratio, _MAX_HIDDEN_RATIO))
-    # More patients store over row_limit rows than the run has cut off, so a filter is selective.
-    factor = _MAX_CONCENTRATION / max(histogram.count_other_rows(count.high), 1)
-    ratio = factor * max_count + min(factor * hidden_count, _MAX_HIDDEN_RATIO)
-    # Only a few patients in a bin of their own are evidence against _MAX_HIDDEN_RATIO.
-    largest_bin = histogram.bins[-1]
-    if largest_bin.min_rows <= row_limit or largest_bin.patient_count > count.high:
-        ratio = min(ratio, _MAX_HIDDEN_RATIO)
-    return LossBound(0, max_count + hidden_count, ratio)
+    return LossBound(max_count, hidden_count)
 
 
 def merge_loss_bounds(bounds: Sequence[LossBound]) -> LossBound:
@@ -105,27 +87,22 @@ def compute_total_losses(
 ) -> list[list[int]]:
     """Return how far below, and how far above, its kept total each cell's count or sum can be.
 
-    The hidden patients of all causes share one allowance. It does not add to a max_count that
-    passes _MAX_HIDDEN_RATIO. A clamped value is assumed to have the sign of a bound.
+    The hidden patients of all causes share one allowance. A clamped value is assumed to have the
+    sign of a bound.
     """
-    ratio = max(bound.hidden_ratio for bound in bounds.values())
-    max_ratio = max(ratio, _MAX_HIDDEN_RATIO)
     sizes = [abs(total) + margin for total in totals]
     losses = []
     for end in (-component.lower, component.upper):
-        shown_loss, hidden_loss = 0, 0.0
+        shown_loss = hidden_loss = 0
         for cause, bound in bounds.items():
             if cause != "clamping":
                 shown_loss += bound.max_count * max(end, 0)
                 hidden_loss += bound.hidden_count * max(end, 0)
             elif end > 0:
-                hidden_loss = math.inf
+                hidden_loss += max(sizes)
             else:
                 hidden_loss += bound.hidden_count * component.max_contributions * -end
-        allowances = (
-            min(hidden_loss, ratio * size, max_ratio * size - shown_loss) for size in sizes
-        )
-        losses.append([shown_loss + max(round(item), 0) for item in allowances])
+        losses.append([max(shown_loss, min(shown_loss + hidden_loss, size)) for size in sizes])
     return losses
 
 
@@ -151,14 +128,11 @@ def list_loss_notices(counts: Sequence[CutoffCount], has_histogram: bool = False
         )
     elif row_counts:
         notices.append(
-            f"{subject} undetected patients whose cut-off rows at most double a count or sum. "
-            + remedy
+            f"{subject} undetected patients whose cut-off rows at most double a total. " + remedy
         )
     if any(not count.is_detected for count in clamped_counts):
         notices.append(
             f"{subject} undetected values outside [bounds] that at most double a sum. To remove "
             "that allowance, limit the value in the SQL with least and greatest."
         )
-    if any(not count.is_detected for count in (*row_counts, *clamped_counts)):
-        notices.append("Undetected patients can also move a mean or a quotient past its intervals.")
     return notices

@@ -20,6 +20,7 @@ from riverbend.aggregator.bounds import (
     get_centers,
 )
 from riverbend.aggregator.bounds_arithmetic import apply_monotonic
+from riverbend.aggregator.loss_bounds import LossBound
 from riverbend.aggregator.margins import TotalNoise
 from riverbend.aggregator.ranges import Flags, Floats, compute_discrete_ranks
 from riverbend.aggregator.totals import Totals
@@ -159,12 +160,15 @@ def estimate_measure(
             below, above = np.array(losses, np.float64)[:, :, None]
             bounds = replace(bounds, lows=bounds.lows - below, highs=bounds.highs + above)
         return first_totals * unit, bounds
-    loss_bound = totals.find_loss_bound(table_index, measure)
-    lost_count = loss_bound.max_count if loss_bound else 0
+    loss = totals.find_loss_bound(table_index, measure) or LossBound(0)
+    count_noise = noise.sum_copies(table.components[first_index].bin_count)
+    kept_counts = first_totals.sum(axis=1, keepdims=True)
+    max_kept_counts = np.abs(kept_counts) + count_noise.compute_margin()
+    lost_counts = max_kept_counts.clip(loss.max_count, loss.max_count + loss.hidden_count)
     limits: tuple[float, float] = component.lower * unit, component.upper * unit
     if component.kind == "histogram":
         values = _estimate_quantile(first_totals, component, measure)
-        bounds = _bound_quantile(totals, moments[0], component, measure, noise, lost_count)
+        bounds = _bound_quantile(totals, moments[0], component, measure, noise, lost_counts)
     elif measure.function == "mean":
         values, bounds = _estimate_mean(moments, component)
     else:
@@ -173,26 +177,57 @@ def estimate_measure(
         unit **= 2
     # Replicates stay unclipped, since clipping would bias a sum over cells.
     lows, highs = bounds.lows * unit, bounds.highs * unit
-    if lost_count and component.kind != "histogram":
-        # The rows that were cut off are at most this share of a cell, and can have any values.
-        shares = lost_count / (lost_count + np.maximum(moments[0].lows, 0))
-        lows = lows - shares * np.maximum(lows - limits[0], 0)
-        highs = highs + shares * (
-            limits[1] - highs if measure.function == "mean" else 2 * limits[1]
-        )
-        lows, highs = lows.clip(*limits), highs.clip(*limits)
+    clamping = totals.find_clamping_bound(component)
+    if component.kind != "histogram" and (any(loss) or clamping):
+        counts = np.maximum(moments[0].lows, 0.5)
+        shares = lost_counts / (lost_counts + counts), loss.max_count / (loss.max_count + counts)
+        clamped_count = clamping.hidden_count * component.max_contributions if clamping else 0
+        lows, highs = _widen_moment(lows, highs, measure, limits, *shares, clamped_count / counts)
     lows[:, 0], highs[:, 0] = lows[:, 0].clip(*limits), highs[:, 0].clip(*limits)
 
     # A cell that may be empty has no estimate, and its interval is the whole range.
-    count_noise = noise.sum_copies(table.components[first_index].bin_count)
     min_count = 2 if measure.function == "var_samp" else 1
-    spare_counts = first_totals.sum(axis=1, keepdims=True) - min_count
+    spare_counts = kept_counts - min_count
     is_unknown = spare_counts < count_noise.compute_margin()
     margin = _compute_enclosure_margin(totals, count_noise)
     may_be_null = is_unknown | (spare_counts < margin)
     bounds = Bounds(lows, highs, may_be_null, may_be_null | (component.kind == "histogram"))
     values = np.where(is_unknown, math.nan, np.clip(values * unit, *limits))
     return values, bounds.replace_ranges(is_unknown, *limits)
+
+
+def _widen_moment(
+    lows: Floats,
+    highs: Floats,
+    measure: Measure,
+    limits: tuple[float, float],
+    lost_shares: Floats,
+    shown_shares: Floats,
+    clamped_shares: Floats,
+) -> tuple[Floats, Floats]:
+    """Return the ends of a mean or a variance without the request's limits.
+
+    Cut-off rows with any values are at most lost_shares of a cell, of which a release has shown
+    shown_shares. The others, and the clamped values, at most double its sum, or that of its
+    squared deviations. As for a sum, a clamped value is assumed to have the sign of a bound.
+    """
+    low, high = limits
+    is_clamped, is_mean = clamped_shares > 0, measure.function == "mean"
+    max_rises = high - highs if is_mean else np.full_like(highs, 2 * high)
+    sizes = np.maximum(np.abs(lows), np.abs(highs))
+    rises = lost_shares * max_rises
+    if low >= 0:
+        rises = np.minimum(rises, np.maximum(shown_shares * max_rises, sizes))
+    falls = lost_shares * np.maximum(lows - low, 0)
+    if high > 0:
+        rises = np.maximum(rises, is_clamped * sizes)
+    else:
+        rises = rises + np.minimum(clamped_shares, 1) * -high
+    if low < 0:
+        falls = np.maximum(falls, is_clamped * sizes)
+    else:
+        falls = falls + np.minimum(clamped_shares, 1) * low
+    return (lows - falls).clip(low, high), (highs + rises).clip(low, high)
 
 
 def _scale_bounds(bounds: Bounds, unit: float) -> Bounds:
@@ -284,12 +319,12 @@ def _bound_quantile(
     component: Component,
     measure: Measure,
     bin_noise: TotalNoise,
-    lost_count: int,
+    lost_counts: Floats,
 ) -> Bounds:
     """Return the range from the first to the last bin at which a cumulative count crosses the rank.
 
     Each replicate moves all cumulative counts by one number of standard deviations, so the
-    interval has every bin that a test at that bin alone would not reject. Up to lost_count rows of
+    interval has every bin that a test at that bin alone would not reject. Up to lost_counts rows of
     each cell were cut off, which may all be below or above the others.
     """
     bin_count, fraction = component.bin_count, measure.fraction
@@ -320,9 +355,9 @@ def _bound_quantile(
     starts, ends = _list_bin_limits(component)
     counts[:, :, 0] = cumulative_counts + enclosure_shifts
     lows = find_values(
-        np.maximum.accumulate(counts, axis=1) + lost_count * (1 - fraction), starts, 0
+        np.maximum.accumulate(counts, axis=1) + lost_counts[:, None] * (1 - fraction), starts, 0
     )
     counts[:, :, 0] = cumulative_counts - enclosure_shifts
-    counts -= lost_count * fraction
+    counts -= lost_counts[:, None] * fraction
     highs = find_values(np.minimum.accumulate(counts[:, ::-1], axis=1)[:, ::-1], ends, 1)
     return create_bounds(lows, highs)

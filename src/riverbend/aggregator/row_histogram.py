@@ -52,10 +52,6 @@ class RowHistogram(NamedTuple):
         """Return the most patients in bins who can have more than row_limit rows."""
         return sum(self._bound_count(item) for item in self.bins if item.max_rows > row_limit)
 
-    def bound_count_above_bin(self, row_limit: int) -> int:
-        """Return the most patients in the bins whose row counts all exceed row_limit."""
-        return sum(self._bound_count(item) for item in self.bins if item.min_rows > row_limit)
-
     def bound_lost_rows(self, row_limit: int, patient_count: int) -> int:
         """Return the most rows that patient_count patients in bins can have beyond row_limit."""
         row_count = 0
@@ -72,15 +68,6 @@ class RowHistogram(NamedTuple):
         row_count = max(sum(item.noised_count * loss for item, loss in pairs), 0)
         row_count += math.ceil(self.margin * math.hypot(*losses))
         return min(row_count, patient_count * max(losses, default=0))
-
-    def count_other_rows(self, patient_count: int) -> int:
-        """Return about the fewest rows of all but the patient_count largest patients."""
-        row_count = 0
-        for item in reversed(self.bins):
-            count = min(patient_count, item.patient_count)
-            row_count += (item.patient_count - count) * item.min_rows
-            patient_count -= count
-        return row_count
 
     def estimate_lost_share(self, row_limit: int) -> float:
         """Return the share of all rows beyond row_limit, with each patient at her bin's center."""

@@ -88,6 +88,14 @@ class Totals:
             return bound
         return bound if component.max_contributions == get_row_limit(self.release) else None
 
+    def find_clamping_bound(self, component: Component) -> LossBound | None:
+        """Return the bound on clamping, if the release counts the patients outside its range."""
+        is_counted = component.kind not in ("count", "patient_count", "histogram") and any(
+            item.cutoff_cause == "clamping" and item.label.endswith(component.describe_range())
+            for item in self.release.cutoff_components
+        )
+        return self.loss_bounds.get("clamping") if is_counted else None
+
     def compute_sum_losses(self, table_index: int, measure: Measure) -> list[Sequence[float]]:
         """Return how far cut-offs can lower and raise each cell's count or sum, or []."""
         index = measure.component_indexes[0]
@@ -95,8 +103,8 @@ class Totals:
         bounds: dict[CutoffCause, LossBound] = {}
         if bound := self.find_loss_bound(table_index, measure):
             bounds["rows"] = bound
-        if "clamping" in self.loss_bounds and _has_clamping_count(self.release, component):
-            bounds["clamping"] = self.loss_bounds["clamping"]
+        if bound := self.find_clamping_bound(component):
+            bounds["clamping"] = bound
         if not bounds:
             return []
         sums = self.values[self.spans[table_index][index]]
@@ -114,14 +122,6 @@ class Totals:
         if exponent == 0:
             return sums
         return [(value * multiplier + divisor // 2) // divisor for value in sums]
-
-
-def _has_clamping_count(release: ReleaseSpec, component: Component) -> bool:
-    """Return whether component is a sum, and release counts the patients outside its range."""
-    return component.kind == "sum" and any(
-        item.cutoff_cause == "clamping" and item.label.endswith(component.describe_range())
-        for item in release.cutoff_components
-    )
 
 
 def expand_table_key(table: CellTable, name: str) -> list[Value]:

@@ -97,6 +97,7 @@ class ResearcherClient(RunSender):
         return distinct_schemas
 
     def _build_request(self, draft: RequestDraft, schemas: dict[str, Schema]) -> RequestDocument:
+        from riverbend.client.quotient_checks import refuse_distorted_quotients
         from riverbend.query.analysis.unmatched_conditions import refuse_unmatched_conditions
         from riverbend.query.analysis.unmatched_texts import (
             collect_listed_texts,
@@ -127,6 +128,7 @@ class ResearcherClient(RunSender):
         refuse_unmatched_conditions(plans, schemas, texts)
         refuse_unmatched_keys(draft.statistic, schemas)
         refuse_impossible_filters(draft.statistic, schemas.values())
+        refuse_distorted_quotients(draft.statistic, plan, schemas[draft.datasets[0]])
         if draft.statistic.analysis:
             from riverbend.client.synthetic_checks import refuse_later_selection
 

@@ -90,7 +90,7 @@ def _format_cell(row: dict[str, Any], name: str) -> object:
         return value
     if name == "p_value":
         return FormattedNumber("<0.0001" if value < 0.0001 else f"{value:.4f}")
-    if name.removesuffix("_without_limits") not in ("estimate", "low", "high"):
+    if name.removesuffix("_within_limits") not in ("estimate", "low", "high"):
         return FormattedNumber(f"{value:,.0f}" if abs(value) >= 100 else f"{value:z.3g}")
     distances = (abs(row[end] - (row["estimate"] or 0)) for end in ("low", "high"))
     margin = min((distance for distance in distances if 1e-9 < distance < math.inf), default=1)

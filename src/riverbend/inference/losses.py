@@ -1,4 +1,4 @@
-"""How far a request's limits can have moved a quotient of two released totals."""
+"""How far a request's limits can have moved a mean, or a quotient of two released totals."""
 
 import math
 from collections.abc import Callable, Mapping, Sequence
@@ -37,9 +37,10 @@ class ColumnLosses:
     def __init__(self, result: NoisedTable, names: Sequence[str]) -> None:
         self._result = result
         counts = [item for item in result.cutoff_counts if set(names).intersection(item.columns)]
-        self.is_detected = any(item.is_detected for item in counts)
         self._keys = [item.name for item in result.release.columns if not item.is_noised]
+        # How far the interval without limits passes the noise interval, above and below.
         self._losses: dict[tuple[tuple[Any, ...], str], float] = {}
+        self._falls: dict[tuple[tuple[Any, ...], str], float] = {}
         if not counts:
             return
         rows = zip(result.rows, result.intervals, result.noise_intervals, strict=True)
@@ -48,6 +49,21 @@ class ColumnLosses:
                 key = self._get_key(row), name
                 loss = float(intervals[name][1] - noise_intervals[name][1])
                 self._losses[key] = max(self._losses.get(key, 0), loss)
+                fall = float(noise_intervals[name][0] - intervals[name][0])
+                self._falls[key] = max(self._falls.get(key, 0), fall)
+
+    def widen_mean(
+        self, cell: Cell, name: str, function: Callable[[float], Interval]
+    ) -> Callable[[float], Interval]:
+        """Return the function from z to the interval of the mean `name` without limits."""
+        key = self._get_key(cell.row), name
+        fall, rise = self._falls.get(key, 0), self._losses.get(key, 0)
+
+        def compute_interval(z: float) -> Interval:
+            estimate, low, high = function(z)
+            return Interval(estimate, low - fall, high + rise)
+
+        return compute_interval
 
     def _get_key(self, row: Mapping[str, Any]) -> tuple[Any, ...]:
         return tuple(row[key] for key in self._keys)

@@ -18,6 +18,7 @@ from riverbend.inference.cells import (
     check_columns,
     check_subset,
     get_analysis,
+    list_names,
     list_notices,
     read_groups,
     split_cells,
@@ -33,9 +34,9 @@ from riverbend.system.errors import InvalidRequestError
 from riverbend.system.text import quote_value
 from riverbend.views.formatting import format_value
 
-_UNLIMITED_NOTICE = (
-    "low and high cover the value within the request's limits. low_without_limits and "
-    "high_without_limits are the ends of the interval without limits."
+_LIMITS_NOTICE = (
+    "low, high and any p_value allow for what the request's limits can have cut off. "
+    "low_within_limits and high_within_limits cover only the value of the rows that they keep."
 )
 
 
@@ -52,6 +53,8 @@ class Quantity(NamedTuple):
     shares_patients: bool = False
     # For a quotient of totals: the columns of its events and its total, and its kind.
     quotient: tuple[str, str, QuotientKind] | None = None
+    # For a mean: its column.
+    mean: str | None = None
 
     def read_groups(
         self, result: NoisedTable, by: Columns, by_hospital: bool
@@ -62,29 +65,31 @@ class Quantity(NamedTuple):
 
 
 class _GroupIntervals:
-    """Gives each group's confidence interval, and the same without the request's limits."""
+    """Gives each group's confidence interval, and the same within the request's limits."""
 
     def __init__(self, result: NoisedTable, quantity: Quantity) -> None:
         self._quantity = quantity
-        self._losses = ColumnLosses(result, quantity.quotient[:2] if quantity.quotient else ())
+        names = quantity.quotient[:2] if quantity.quotient else list_names(quantity.mean)
+        self._losses = ColumnLosses(result, names)
 
     def bind_cells(self, cells: list[Cell]) -> list[Callable[[float], Interval]]:
-        """Return both as functions of z. After a detected cut-off, both are without limits."""
-        function = unlimited = self._quantity.bind(cells)
+        """Return both as functions of z."""
+        limited = self._quantity.bind(cells)
         if quotient := self._quantity.quotient:
-            unlimited = self._losses.bound_quotient(cells, *quotient).widen_function(function)
-        return [unlimited if self._losses.is_detected else function, unlimited]
+            return [self._losses.bound_quotient(cells, *quotient).widen_function(limited), limited]
+        assert self._quantity.mean
+        return [self._losses.widen_mean(cells[0], self._quantity.mean, limited), limited]
 
 
-def _add_unlimited_intervals(
-    result: NoisedTable, table: Estimates, unlimited_rows: Sequence[Mapping[str, float | None]]
+def _add_limited_intervals(
+    result: NoisedTable, table: Estimates, limited_rows: Sequence[Mapping[str, float | None]]
 ) -> Estimates:
-    """Return table with the ends of unlimited_rows, unless they all equal its own."""
-    pairs, ends = list(zip(table.rows, unlimited_rows, strict=True)), ("low", "high")
+    """Return table with the ends of limited_rows, unless they all equal its own."""
+    pairs, ends = list(zip(table.rows, limited_rows, strict=True)), ("low", "high")
     if all(row[end] == other[end] for row, other in pairs for end in ends):
         return table
-    rows = [row | {f"{end}_without_limits": other[end] for end in ends} for row, other in pairs]
-    notices = [*table.notices, _UNLIMITED_NOTICE, *result.caveats.loss_notices]
+    rows = [row | {f"{end}_within_limits": other[end] for end in ends} for row, other in pairs]
+    notices = [*table.notices, _LIMITS_NOTICE, *result.caveats.loss_notices]
     return dataclasses.replace(table, rows=rows, notices=notices)
 
 
@@ -144,7 +149,7 @@ def _define_mean(result: NoisedTable, mean: str, deviation: str, total: str) -> 
 
     check_columns(result, "mean", mean)
     check_deviation(result, mean, deviation)
-    return Quantity(f"mean {mean}", "normal", [total], bind, other_columns=[mean])
+    return Quantity(f"mean {mean}", "normal", [total], bind, other_columns=[mean], mean=mean)
 
 
 def _estimate_quantity(
@@ -153,15 +158,15 @@ def _estimate_quantity(
     if not 0 < per < math.inf:
         raise InvalidRequestError(f"per must be greater than 0, got {per}")
     keys, groups = quantity.read_groups(result, by, by_hospital)
-    group_intervals, rows, unlimited_rows = _GroupIntervals(result, quantity), [], []
+    group_intervals, rows, limited_rows = _GroupIntervals(result, quantity), [], []
     for values, cells in groups:
-        function, unlimited = group_intervals.bind_cells(cells)
+        function, limited = group_intervals.bind_cells(cells)
         rows.append(values | function(Z_95).to_row(per))
-        unlimited_rows.append(unlimited(Z_95).to_row(per))
+        limited_rows.append(limited(Z_95).to_row(per))
     name = quantity.name + f" per {per:,g}" * (per != 1)
     method = f"The {name} has a {quantity.method} interval. {INTERVAL_NOTE}"
     table = Estimates(name[0].upper() + name[1:], method, keys, rows, list_notices(result))
-    return _add_unlimited_intervals(result, table, unlimited_rows)
+    return _add_limited_intervals(result, table, limited_rows)
 
 
 def _compare_groups(
@@ -185,7 +190,7 @@ def _compare_groups(
         p_value = intervals.invert_interval(compute_interval, float(is_ratio))
         return compute_interval(Z_95).to_row() | {"p_value": p_value}
 
-    group_intervals, unlimited_rows = _GroupIntervals(result, quantity), []
+    group_intervals, limited_rows = _GroupIntervals(result, quantity), []
     for values, cells in groups:
         parts = split_cells(cells, [group])
         levels = {key: group_intervals.bind_cells(part) for (key,), part in parts.items()}
@@ -194,10 +199,10 @@ def _compare_groups(
                 f"{group} must have the reference {quote_value(reference)} and another value; "
                 f"it has {quote_value(list(levels))}"
             )
-        baseline, unlimited_baseline = levels.pop(reference)
-        for key, (function, unlimited) in levels.items():
+        baseline, limited_baseline = levels.pop(reference)
+        for key, (function, limited) in levels.items():
             rows.append(values | {group: key} | compare_levels(function, baseline))
-            unlimited_rows.append(combine(unlimited(Z_95), unlimited_baseline(Z_95)).to_row())
+            limited_rows.append(combine(limited(Z_95), limited_baseline(Z_95)).to_row())
     title = f"{'Ratio' if is_ratio else 'Difference'} of the {quantity.name}"
     method = (
         f"The {quantity.name} was compared with that for {group} = {format_value(reference)}, by "
@@ -205,7 +210,7 @@ def _compare_groups(
     )
     arguments = title, method, [*keys, group], rows, list_notices(result)
     table = Estimates(*arguments, style="ratio" if is_ratio else "linear")
-    return _add_unlimited_intervals(result, table, unlimited_rows)
+    return _add_limited_intervals(result, table, limited_rows)
 
 
 def estimate_proportion(

@@ -81,7 +81,10 @@ def build_table_one(
         averages = estimate_mean(result, name, deviation, total, by=group).rows
         _, cell_groups = read_groups(result, group, False, [total], other_columns=[deviation])
         parts[name] = [
-            _Characteristic(_read_interval(row), True, read_variance(cell, deviation))
+            # Like its deviation, a mean here is that of the winsorized values.
+            _Characteristic(
+                _read_interval(row, "_within_limits"), True, read_variance(cell, deviation)
+            )
             for row, (_, [cell]) in zip(averages, cell_groups, strict=True)
         ]
     doubtful_names: dict[str, None] = {}
@@ -107,14 +110,15 @@ def build_table_one(
             f"interval of the standardized difference has values within {_MAX_BALANCED_DIFFERENCE} "
             "of 0, and beyond."
         )
-    method = f"Characteristics are proportions or means. {INTERVAL_NOTE} {_COUNT_NOTE}"
+    is_clamped = bool(means) and any(item.cause == "clamping" for item in result.cutoff_counts)
+    subject = "means of values that are winsorized at their bounds" if is_clamped else "means"
+    method = f"Characteristics are proportions or {subject}. {INTERVAL_NOTE} {_COUNT_NOTE}"
     return Estimates("Table 1", method, ["characteristic", *keys], rows, notices)
 
 
-def _read_interval(row: Mapping[str, Any]) -> Interval:
-    return Interval(
-        math.nan if row["estimate"] is None else row["estimate"], row["low"], row["high"]
-    )
+def _read_interval(row: Mapping[str, Any], suffix: str = "") -> Interval:
+    ends = (row.get(end + suffix, row[end]) for end in ("low", "high"))
+    return Interval(math.nan if row["estimate"] is None else row["estimate"], *ends)
 
 
 def _tabulate_limits(name: str, interval: Interval) -> dict[str, Any]:
