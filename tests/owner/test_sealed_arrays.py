@@ -35,6 +35,7 @@ from riverbend.storage.array_groups import (
 from riverbend.storage.format import SnapshotError
 from riverbend.storage.sealed_chunks import close_unused_chunks, map_chunk
 from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.tiles.writer import serve_tile_task
 from riverbend.storage.writer import write_snapshot
 from riverbend.system.errors import UnavailableError
 from riverbend.system.processes import send_descriptors
@@ -47,6 +48,18 @@ PATHS = {
 }
 PART_COUNT = 3
 AGE, COST = (select_array_groups(load_schema("visits"), 0, [n]) for n in ("age", "total_cost"))
+
+
+async def start_tile_writer(serve=serve_tile_task):
+    """A node forks a process for this."""
+
+    def serve_and_close():
+        with writer_end:
+            serve(writer_end)
+
+    node_end, writer_end = socket.socketpair()
+    threading.Thread(target=serve_and_close).start()
+    return node_end
 
 
 class Replica:
@@ -69,7 +82,9 @@ class Replica:
 
     def create_cache(self, max_bytes):
         self.config.data_memory_bytes = max_bytes
-        return cache.ArrayCache(self.config, self.store)
+        arrays = cache.ArrayCache(self.config, self.store)
+        arrays.start_tile_writer = start_tile_writer
+        return arrays
 
     async def load_part(self, arrays, groups, part_index=0, part_count=1):
         fields = "hospital/visits", self.snapshot.id, [], b"", part_index, part_count

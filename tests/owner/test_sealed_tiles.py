@@ -18,7 +18,7 @@ from riverbend.storage.tiles.layouts import list_tile_layouts
 from riverbend.system.errors import UnavailableError
 from riverbend.system.processes import send_descriptors
 from tests.data.samples import SCHEMA
-from tests.owner.test_sealed_arrays import AGE, Replica
+from tests.owner.test_sealed_arrays import AGE, Replica, start_tile_writer
 from tests.owner.test_sealed_arrays import skip_padding as skip_padding
 
 pytestmark = pytest.mark.usefixtures("skip_padding")
@@ -87,20 +87,20 @@ def test_tiles_are_verified_after_they_are_sealed(tmp_path, monkeypatch):
         seal(chunk, ranges)
 
     replica = Replica(tmp_path)
-    source = replica.snapshot.id, 0, list(AGE_TILES.values())
-    (chunk, *_), _ = replica.store.load_tiles(*source)
+    task = replica.store.describe_tiles(replica.snapshot.id, 0, list(AGE_TILES.values()))
+    (chunk, *_), _ = chunks.derive_chunks(asyncio.run(start_tile_writer()), task)
     with pytest.raises(PermissionError):
         os.pwrite(chunk.descriptor, b"x", 0)
     monkeypatch.setattr(SealedChunk, "seal", seal_changed_tiles)
     with pytest.raises(SnapshotError, match="checksum"):
-        replica.store.load_tiles(*source)
+        chunks.derive_chunks(asyncio.run(start_tile_writer()), task)
 
 
-def test_a_lost_process_fails_the_load_without_withdrawing_the_snapshot(tmp_path, monkeypatch):
+def test_a_lost_process_fails_the_load_without_withdrawing_the_snapshot(tmp_path):
     replica, damaged_ids = Replica(tmp_path), []
     arrays = replica.create_cache(2**40)
     arrays.on_damage = damaged_ids.append
-    monkeypatch.setattr(chunks, "_TIMEOUT_SECONDS", 0)
+    arrays.start_tile_writer = lambda: start_tile_writer(lambda stream: None)
     with pytest.raises(UnavailableError, match="cannot load"):
         asyncio.run(replica.load_part(arrays, AGE_TILES, 0, 4))
     assert (damaged_ids, arrays.nominal_bytes) == ([], 0)

@@ -68,6 +68,10 @@ class ChildTemplate:
             self._channels[connection] = channel.dup()
         return connection
 
+    async def start_helper(self) -> socket.socket:
+        """Fork a child that calls run_template's run_helper with the other end of the result."""
+        return (await self._server.fork_child(()))[1]
+
     def send_descriptors(self, connection: Connection, descriptors: Sequence[int]) -> None:
         """Queue descriptors for a child of start_receiving_child, or raise OSError."""
         send_descriptors(self._channels[connection], descriptors)
@@ -105,8 +109,13 @@ class ChildTemplate:
                 os.kill(self._process_ids[connection], signal_number)
 
 
-def run_template(set_up_child: ChildSetup) -> NoReturn:
-    """Fork children of the node whose configuration file is the process's argument."""
+def run_template(
+    set_up_child: ChildSetup, run_helper: Callable[[socket.socket], None] | None = None
+) -> NoReturn:
+    """Fork children of the node whose configuration file is the process's argument.
+
+    With run_helper, a child without shared sockets only calls that, and exits.
+    """
 
     async def serve() -> None:
         def set_up(connection: Connection) -> None:
@@ -127,8 +136,11 @@ def run_template(set_up_child: ChildSetup) -> NoReturn:
     Credentials(config)
     prepare_decoders()
     streams = serve_forks()
-    configure_tracing(config.trace_directory, config.name)
     try:
+        if run_helper and not streams[1:]:
+            run_helper(streams[0])
+            os._exit(0)
+        configure_tracing(config.trace_directory, config.name)
         uvloop.run(serve())
     except BaseException:
         _logger.critical("a child process failed", exc_info=True)

@@ -30,7 +30,7 @@ from riverbend.storage.format import (
     parse_manifest,
 )
 from riverbend.storage.sealed_chunks import SealedChunk, copy_ranges
-from riverbend.storage.tiles.chunks import derive_chunks
+from riverbend.storage.tiles.chunks import TileTask
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.errors import (
     ConflictError,
@@ -159,12 +159,14 @@ class SnapshotStore:
             for layout in layouts
         ]
 
-    def load_tiles(
+    def describe_tiles(
         self, snapshot_id: str, segment_index: int, groups: Sequence[ArrayGroup]
-    ) -> tuple[list[SealedChunk], float]:
-        """Like load_chunks, for groups of tiles. Also return another process's CPU seconds."""
+    ) -> TileTask:
+        """Return the task that derives groups of a segment's tiles."""
         checksum_path = get_checksum_path(self._verification_directory, snapshot_id)
-        return derive_chunks(self._directory / snapshot_id, checksum_path, segment_index, groups)
+        return TileTask(
+            str(self._directory / snapshot_id), str(checksum_path), segment_index, groups
+        )
 
     async def verify_installed_snapshots(self) -> None:
         """Verify what is on disk, newest first, before the replica knows which it needs."""

@@ -89,6 +89,7 @@ class WorkerSupervisor:
         self._processes: dict[int, _WorkerProcess] = {}
         self._holds: dict[int, asyncio.Event] = {}
         self._release_timer = Timer(self._release_chunks)
+        arrays.start_tile_writer = template.start_helper
         arrays.on_eviction = self._record_eviction
         arrays.measure_available_bytes = self._measure_available_bytes
 

@@ -42,6 +42,7 @@ from riverbend.protocol.envelope import seal_values
 from riverbend.query.limits import raise_recursion_limit
 from riverbend.storage.format import SnapshotError
 from riverbend.storage.snapshot import Snapshot
+from riverbend.storage.tiles.writer import serve_tile_task
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.cores import lower_priority, read_core_wait_seconds
 from riverbend.system.errors import (
@@ -311,4 +312,4 @@ if __name__ == "__main__":
     lower_priority()
     raise_recursion_limit()
     keep_freed_memory()
-    run_template(_Worker)
+    run_template(_Worker, serve_tile_task)

@@ -3,10 +3,8 @@
 That keeps NumPy, its temporary arrays and its interpreter lock out of the node.
 """
 
-import contextlib
-import threading
+import socket
 from collections.abc import Sequence
-from pathlib import Path
 
 import msgspec
 
@@ -15,48 +13,49 @@ from riverbend.storage.checksums import CheckedRange
 from riverbend.storage.format import SnapshotError
 from riverbend.storage.sealed_chunks import SealedChunk
 from riverbend.system.errors import UnavailableError
-from riverbend.system.task_processes import TaskProcess
+from riverbend.system.processes import send_descriptors
 
-# A full segment takes a few seconds.
-_TIMEOUT_SECONDS = 300.0
+# A full segment takes about a second.
+TIMEOUT_SECONDS = 300
+COUNT_BYTES = 4
 
 
 class TileTask(msgspec.Struct, frozen=True):
-    """Each group comes with the descriptor of its empty chunk."""
+    """It follows the number of groups, and the descriptor of an empty chunk for each."""
 
     snapshot_directory: str
     checksum_path: str
     segment_index: int
-    targets: list[tuple[ArrayGroup, int]]
+    groups: Sequence[ArrayGroup]
 
 
 class DerivedChunks(msgspec.Struct, frozen=True):
     """The checksums are those of the arrays in the process's own memory."""
 
-    ranges: list[CheckedRange]
-    cpu_seconds: float
+    ranges: list[CheckedRange] = []
+    cpu_seconds: float = 0
     # If not empty, the process could not read or verify the snapshot.
     damage: str = ""
 
 
-def derive_chunks(
-    snapshot_directory: Path, checksum_path: Path, segment_index: int, groups: Sequence[ArrayGroup]
-) -> tuple[list[SealedChunk], float]:
-    """Return the chunk of each of groups, and the CPU seconds of the other process."""
-    chunks = [SealedChunk() for _ in groups]
-    descriptors = [chunk.descriptor for chunk in chunks]
-    targets = list(zip(groups, descriptors, strict=True))
-    task = TileTask(str(snapshot_directory), str(checksum_path), segment_index, targets)
-    with contextlib.closing(TaskProcess("riverbend.storage.tiles.writer", descriptors)) as process:
-        (timer := threading.Timer(_TIMEOUT_SECONDS, process.kill)).daemon = True
-        timer.start()
+def derive_chunks(stream: socket.socket, task: TileTask) -> tuple[list[SealedChunk], float]:
+    """Return the chunk of each group, and the CPU seconds of the process at stream.
+
+    That process runs serve_tile_task. Call this in a thread.
+    """
+    with stream:
+        chunks = [SealedChunk() for _ in task.groups]
         try:
-            result = process.execute_task(task, DerivedChunks)
-        except OSError as error:
+            stream.settimeout(TIMEOUT_SECONDS)
+            stream.sendall(len(chunks).to_bytes(COUNT_BYTES))
+            send_descriptors(stream, [chunk.descriptor for chunk in chunks])
+            stream.sendall(msgspec.json.encode(task))
+            stream.shutdown(socket.SHUT_WR)
+            with stream.makefile("rb") as file:
+                result = msgspec.json.decode(file.read(), type=DerivedChunks)
+        except (OSError, msgspec.DecodeError) as error:
             # Unlike an OSError, this casts no doubt on the snapshot's files.
             raise UnavailableError(f"cannot derive tiles: {error}") from None
-        finally:
-            timer.cancel()
     if result.damage:
         raise SnapshotError(result.damage)
     for chunk, checked_range in zip(chunks, result.ranges, strict=True):

@@ -1,11 +1,14 @@
-"""The process that executes a TileTask."""
+"""Executes a TileTask, in a process that is forked for it."""
 
 import functools
 import itertools
+import os
+import socket
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 from zlib_ng.zlib_ng import crc32
@@ -16,11 +19,10 @@ from riverbend.storage.huge_pages import allocate_huge_pages
 from riverbend.storage.sealed_chunks import EXHAUSTION_ERRORS
 from riverbend.storage.snapshot import Snapshot, read_manifest
 from riverbend.storage.tiles.builder import TileBuilder
-from riverbend.storage.tiles.chunks import DerivedChunks, TileTask
+from riverbend.storage.tiles.chunks import COUNT_BYTES, DerivedChunks, TileTask
 from riverbend.storage.tiles.layouts import list_tile_layouts
 from riverbend.storage.tiles.tile_set import Arrays, encode_arrays
-from riverbend.system.cores import lower_priority
-from riverbend.system.task_processes import serve_tasks
+from riverbend.system.processes import receive_descriptors
 
 
 def _read_checked_range(
@@ -41,13 +43,14 @@ def _read_checked_range(
     return content[start - first : end - first]
 
 
-def _write_chunks(task: TileTask) -> Iterator[CheckedRange]:
+def _write_chunks(task: TileTask, descriptors: list[int]) -> Iterator[CheckedRange]:
     directory = Path(task.snapshot_directory)
     snapshot = Snapshot(directory, *read_manifest(directory))
     for table in snapshot.tile_source.tables.values():
         for index, segment in enumerate(table.segments):
             segment.read_range = functools.partial(_read_checked_range, task, snapshot, index)
-    for number, targets in itertools.groupby(task.targets, lambda item: item[0].layout_number):
+    pairs = zip(task.groups, descriptors, strict=True)
+    for number, targets in itertools.groupby(pairs, lambda item: item[0].layout_number):
         assert number is not None
         layout = list_tile_layouts(snapshot.schema)[number]
         builder = TileBuilder(snapshot.tile_source, task.segment_index, layout)
@@ -57,13 +60,6 @@ def _write_chunks(task: TileTask) -> Iterator[CheckedRange]:
                 table_name = snapshot.schema.list_tables()[group.table_index].table
                 arrays = builder.build_arrays(table_name, group.column)
             yield _write_arrays(descriptor, arrays)
-
-
-def _execute_task(task: TileTask) -> DerivedChunks:
-    try:
-        return DerivedChunks(list(_write_chunks(task)), time.process_time())
-    except SnapshotError as error:
-        return DerivedChunks([], 0, str(error))
 
 
 def _write_arrays(descriptor: int, arrays: Arrays) -> CheckedRange:
@@ -76,6 +72,20 @@ def _write_arrays(descriptor: int, arrays: Arrays) -> CheckedRange:
     return CheckedRange(0, size, 0, checksum)
 
 
-if __name__ == "__main__":
-    lower_priority()
-    serve_tasks(TileTask, lambda task, _: _execute_task(task))
+def serve_tile_task(stream: socket.socket) -> None:
+    """Answer one call of derive_chunks."""
+    stream.setblocking(True)
+    count = int.from_bytes(stream.recv(COUNT_BYTES, socket.MSG_WAITALL))
+    descriptors = receive_descriptors(stream, count)
+    try:
+        with stream.makefile("rb") as file:
+            task = msgspec.json.decode(file.read(), type=TileTask)
+        result = DerivedChunks(list(_write_chunks(task, descriptors)), time.process_time())
+    except SnapshotError as error:
+        result = DerivedChunks(damage=str(error))
+    finally:
+        for descriptor in descriptors:
+            os.close(descriptor)
+    stream.sendall(msgspec.json.encode(result))
+    # The end of the process, which frees its memory, need not delay the load.
+    stream.shutdown(socket.SHUT_WR)

@@ -9,8 +9,9 @@ import collections
 import itertools
 import math
 import resource
+import socket
 import time
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping
 from typing import NoReturn
 
 from riverbend.owner.compute import tasks
@@ -31,6 +32,7 @@ from riverbend.storage.array_groups import (
 from riverbend.storage.format import SEGMENT_ROW_COUNT, SnapshotError
 from riverbend.storage.sealed_chunks import EXHAUSTION_ERRORS, SealedChunk, close_unused_chunks
 from riverbend.storage.thresholds import SMALL_ROW_COUNT, is_small_snapshot
+from riverbend.storage.tiles.chunks import derive_chunks
 from riverbend.storage.tiles.groups import list_chunk_groups
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.cores import count_cores
@@ -40,9 +42,9 @@ from riverbend.system.memory_limits import read_memory_bytes
 
 # A load from the page cache takes about half of its padded duration.
 _LOAD_SECONDS, LOAD_SECONDS_PER_BYTE = 0.02, 1.2e-9
-# Deriving tiles takes as long as loading this multiple of their nominal size, and this much more
-# for each layout's order. That also covers the start of the process.
-_DERIVATION_FACTOR, _LAYOUT_BYTES = 4, 1_000_000_000
+# Deriving tiles adds the time of loading this multiple of their nominal size, and of these sizes
+# for the order of the base layout and for that of each index.
+_DERIVATION_FACTOR, _BASE_LAYOUT_BYTES, _INDEX_LAYOUT_BYTES = 1, 200_000_000, 700_000_000
 # Half of Linux's default vm.max_map_count.
 _MAX_CHUNK_COUNT = 32_000
 # A locked chunk takes two descriptors, and the node needs others for its connections and files.
@@ -56,6 +58,9 @@ Load = asyncio.Future[SealedChunk]
 
 class ArrayCache:
     """on_damage gets the id of a snapshot whose file failed a load."""
+
+    # Returns the socket of a new process that runs serve_tile_task.
+    start_tile_writer: Callable[[], Awaitable[socket.socket]]
 
     def __init__(self, config: NodeConfig, snapshots: SnapshotStore) -> None:
         self.on_damage: Callable[[str], None] = lambda _: None
@@ -341,13 +346,12 @@ class ArrayCache:
         tile_groups = groups[len(stored_groups) :]
         snapshot_id = tasks.get_snapshot_id(cache_id)
 
-        def read_chunks() -> tuple[list[SealedChunk], float]:
+        def read_chunks(stream: socket.socket | None) -> tuple[list[SealedChunk], float]:
             close_unused_chunks()
             source = snapshot_id, index
             chunks = self._snapshots.load_chunks(*source, stored_groups) if stored_groups else []
-            tiles, seconds = (
-                self._snapshots.load_tiles(*source, tile_groups) if tile_groups else ([], 0)
-            )
+            task = self._snapshots.describe_tiles(*source, tile_groups)
+            tiles, seconds = derive_chunks(stream, task) if stream else ([], 0)
             return chunks + tiles, seconds + time.thread_time()
 
         start_time = time.monotonic()
@@ -355,7 +359,8 @@ class ArrayCache:
             byte_count = count_load_bytes(groups)
             if tile_groups and is_small_snapshot(self._snapshots.get_manifest(snapshot_id)):
                 byte_count = byte_count * SMALL_ROW_COUNT // SEGMENT_ROW_COUNT
-            chunks, cpu_seconds = await call_in_daemon_thread(read_chunks)
+            stream = await self.start_tile_writer() if tile_groups else None
+            chunks, cpu_seconds = await call_in_daemon_thread(lambda: read_chunks(stream))
         except Exception as cause:
             error = self._report_failure(snapshot_id, cause)
             for key, (load, _) in entries.items():
@@ -385,4 +390,5 @@ def count_load_bytes(groups: Collection[ArrayGroup]) -> int:
     """Return the nominal size of stored arrays whose load takes as long as that of groups."""
     tile_groups = [group for group in groups if group.layout_number is not None]
     byte_count = count_nominal_bytes(groups) + _DERIVATION_FACTOR * count_nominal_bytes(tile_groups)
-    return byte_count + _LAYOUT_BYTES * len({group.layout_number for group in tile_groups})
+    numbers = {group.layout_number for group in tile_groups}
+    return byte_count + sum(_INDEX_LAYOUT_BYTES if x else _BASE_LAYOUT_BYTES for x in numbers)
