@@ -24,7 +24,7 @@ from benchmarks.compiled_scans import Case, add_common_options, load_cases
 from benchmarks.engine import Timer, draw_parameters
 from riverbend.engine.compiled.indexes import list_filtered_scans
 from riverbend.engine.compiled.morsels import Morsel
-from riverbend.engine.compiled.passes import BoundRun, scan_morsels
+from riverbend.engine.compiled.passes import BoundRun, scan_morsels, snapshot_caches
 from riverbend.engine.synthetic import create_synthetic_snapshot
 from riverbend.model.schema import load_schema
 from riverbend.query.builders import make_and
@@ -102,6 +102,7 @@ def measure_tile_seconds(
     empty = tiles.TileSet(tile_set.arrays | {tiles.PARTITIONS_NAME: np.zeros(3, int)})
     scan, durations = functools.partial(scan_morsels, [run], [Morsel(0, region)]), []
     for item in (tile_set, empty):
+        snapshot_caches.clear()
         with mock.patch.object(Snapshot, "get_tile_set", lambda *_, item=item: item):
             durations.append(min(timer.measure_seconds(scan) for _ in range(_REPEAT_COUNT)))
     return (durations[0] - durations[1]) / int(tile_set.arrays[tiles.PARTITIONS_NAME][-1])
@@ -113,7 +114,7 @@ def measure_case(case: Case, snapshot: Snapshot, codes: Codes, timer: Timer) -> 
     compiled, selections = case.compiled, find_selected_rows(case, snapshot, codes, parameters)
     run = BoundRun(compiled, parameters)
     run.partition = run.partition._replace(number=0)
-    results = [compiled.count_scan_seconds(), compiled.count_binding_seconds()]
+    results = [compiled.count_scan_seconds()]
     low_count, high_count = (compiled.kernels[index].max_step_count for index in (0, -1))
 
     def measure_step_seconds(region: str, tile_count: int, step_count: int) -> float:
@@ -142,7 +143,7 @@ def main() -> int:
         snapshot = open_snapshot(Path(name, snapshot_id))
         columns = (snapshot.columns[item.name] for item in snapshot.schema.columns[1:])
         codes = {column.name: snapshot.segments[0].read_codes(column) for column in columns}
-        print("us: p of scan and binding; counted and measured: a light tile, 1,000 heavy steps")
+        print("us: p; counted and measured: a light tile, 1,000 heavy steps")
         for directory in options.directories:
             for case in load_cases(directory, snapshot, options):
                 if case.compiled.kernels[-1].lane_count < tiles.LANE_COUNT:
@@ -151,7 +152,7 @@ def main() -> int:
                 rows.append(np.array(measure_case(case, snapshot, codes, timer)) * 1e6)
                 print(f"{case.name:36}", *(f"{item:9.1f}" for item in rows[-1]), flush=True)
     table = np.array(rows)
-    shares = table[:, [3, 5]] / table[:, [2, 4]]
+    shares = table[:, [2, 4]] / table[:, [1, 3]]
     for percent in (50, 90, 100):
         values, ratios = (np.percentile(item, percent, 0) for item in (table, shares))
         print(f"{f'{percent}% of {len(rows)}':36}", *(f"{x:9.1f}" for x in values), ratios.round(2))

@@ -45,6 +45,7 @@ from riverbend.query.analysis.output_ranges import OutputRanges
 from riverbend.query.analysis.patient_time import (
     estimate_covered_seconds,
     estimate_patient_seconds,
+    estimate_text_call_seconds,
     has_ranked_join,
 )
 from riverbend.query.analysis.plan_depth import check_plan_depth
@@ -174,6 +175,7 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
         max(limits.MAX_PATIENT_BYTES // 2 // memory.row_bytes, 1),
         bound_duckdb_bytes(aggregations, row_count) if duckdb_reason else patient_bytes,
         measure_memory(min(row_count, row_limit), max_relation_rows, ranked_indexes).vector_bytes,
+        estimate_text_call_seconds(*inputs, aggregations),
     )
     if not schema.compares_identifiers:
         refuse_mixed_comparisons(plan)

@@ -168,6 +168,8 @@ class Plan(msgspec.Struct, frozen=True):
     patient_bytes: int
     # The memory of the kernels' vectors for the largest patient whom the schema and the plan admit.
     vector_bytes: int
+    # The most time of one call of any of its functions in DuckDB, on a stored code.
+    text_call_seconds: float
 
 
 def walk_plan(plan: Plan) -> Iterator[object]:

@@ -9,15 +9,15 @@ import pytest
 from benchmarks.engine import draw_parameters
 from benchmarks.models import compile_model
 from riverbend.engine.compiled import passes
-from riverbend.engine.compiled.morsels import Morsel, list_blocks, list_morsels
+from riverbend.engine.compiled.morsels import Morsel, list_morsels
 from riverbend.engine.compiled.scalars import tabulation
 from riverbend.engine.reference import executor as reference
 from riverbend.engine.synthetic import create_synthetic_snapshot
 from riverbend.model.request_file import load_request_draft
 from riverbend.model.schema import load_schema
 from riverbend.query.compiler import compile_statistic
+from riverbend.storage.array_groups import list_part_segments
 from riverbend.storage.snapshot import open_snapshot
-from riverbend.storage.tiles.tile_set import TileSet
 from riverbend.system.errors import InvalidRequestError
 from tests.engine.cases import REQUEST_PATHS, ROOT, write_synthetic_rows
 from tests.engine.compiled.guards import guard_memory
@@ -137,29 +137,15 @@ def test_a_batch_past_its_limit_leaves_the_pass_to_the_others(snapshot, monkeypa
     assert 0 == meters[2].cpu_seconds < meters[0].cpu_seconds < meters[1].cpu_seconds
 
 
-def test_a_new_tile_adds_one_tile_to_one_part(snapshot):
-    """It would move many low tiles between the parts if those had equal shares of all steps."""
-    partition = passes.BoundRun(
-        compile_here(compile_sql("SELECT count(*) FROM visits"), {}, snapshot), {}
-    ).partition
-
-    def count_part_tiles(heights):
-        arrays = {
-            "visits/offsets": np.cumsum([0, *heights], dtype=np.uint32),
-            "seeds": np.zeros(32 * len(heights), np.uint16),
-            "partitions": np.array([0, len(heights), len(heights)]),
-        }
-        morsels = (list_morsels(1, index, 7)[0] for index in range(7))
-        blocks = (list_blocks(TileSet(arrays), partition, item, 100) for item in morsels)
-        return np.array([sum(end - first for first, end in item) for item in blocks])
-
-    heights = [1] * 3000 + [9] * 200 + [500] * 3
-    counts = count_part_tiles(heights)
-    assert counts.sum() == len(heights)
-    for height in (1, 9, 512):
-        changes = count_part_tiles(sorted([*heights, height])) - counts
-        assert changes.sum() == 1
-        assert np.abs(changes).max() == 1
+@pytest.mark.parametrize("segment_count", [0, 1, 3, 19])
+def test_each_segment_is_whole_in_one_part_that_loads_it(segment_count):
+    for part_count in range(1, 25):
+        parts = [list_morsels(segment_count, index, part_count) for index in range(part_count)]
+        assert [morsel for part in parts for morsel in part] == list_morsels(segment_count)
+        for index, part in enumerate(parts):
+            segments = {morsel.segment_index for morsel in part}
+            assert len(part) == 2 * len(segments) <= 2 * -(-segment_count // part_count)
+            assert segments <= set(list_part_segments(segment_count, index, part_count))
 
 
 def test_heavy_tiles_take_the_time_of_their_capacity(snapshot, monkeypatch):

@@ -1,16 +1,16 @@
 """Compiles and loads the kernels of a plan. passes.py executes them."""
 
 import ctypes
-import math
 import mmap
 from collections.abc import Mapping, Sequence
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from riverbend.engine.compiled.indexes import derive_partition
-from riverbend.engine.compiled.ir.derived import list_calls
+from riverbend.engine.compiled.ir.derived import Derived, Resolver
 from riverbend.engine.compiled.ir.function import InstructionSet
 from riverbend.engine.compiled.object_files import (
     DEFAULT_TIMEOUT_SECONDS,
@@ -22,12 +22,15 @@ from riverbend.engine.compiled.passes import BoundBatch, scan_batches
 from riverbend.engine.compiled.program import DRIVER_NAME, Kernel, Program, emit_program
 from riverbend.engine.compiled.toolchain import LoadedCode, list_instruction_sets
 from riverbend.model.statistic import ParameterDomain
-from riverbend.query.limits import MAX_OWN_TEXT_COUNT
 from riverbend.query.plan import Plan
 from riverbend.query.render.expression_sql import Parameters
 from riverbend.storage.snapshot import Snapshot
-from riverbend.storage.tiles.tile_set import LIGHT_ROW_LIMIT, HeavyCapacity
+from riverbend.storage.tiles.tile_set import LANE_COUNT, LIGHT_ROW_LIMIT, HeavyCapacity
 
+# These were fitted to synthetic visits; see journal/compiled-scans.md. A run on an index takes the
+# first share of the time, and code that values can skip takes the second share of its count.
+_INDEX_SHARE, _VARIABLE_SHARE, _STEP_SECONDS, _CYCLE_SECONDS = 0.27, 0.26, 3.4e-9, 7.3e-11
+_SEGMENT_STEP_COUNT, _POOL_STEP_COUNT = 1 << 18, 40_000
 _DriverType = ctypes.CFUNCTYPE(None, *[ctypes.c_int64] * 4)
 
 
@@ -45,7 +48,9 @@ class CompiledStatistic:
         self.columns = _list_read_columns(self.kernels)
         self.partition, self.layouts = derive_partition(plan, snapshot.schema)
         arguments = (item for kernel in self.kernels for item in kernel.arguments)
-        self.inputs = tuple(dict.fromkeys([self.partition, *arguments]))
+        self._inputs = list(dict.fromkeys([self.partition, *arguments]))
+        # The results of the inputs that read no parameter, once a run has computed them.
+        self._constants: dict[Derived[Any], Any] = {}
         self.scratch_bytes = max(mmap.PAGESIZE, *(kernel.scratch_bytes for kernel in self.kernels))
         self._light_count = sum(x.max_step_count <= LIGHT_ROW_LIMIT for x in self.kernels)
         # The most time for each step of a HeavyCapacity. Sorts cost most in the highest tiles, and
@@ -53,23 +58,33 @@ class CompiledStatistic:
         step_seconds = [kernel.count_step_seconds() for kernel in self.kernels]
         self.heavy_step_seconds = max(step_seconds[: self._light_count + 1]), max(step_seconds)
 
-    def count_scan_seconds(self, splits_segments: bool = True) -> float:
+    def count_scan_seconds(self) -> float:
         """Return the most time that one patient adds to one run's scan of any light morsels."""
         kernels = (self.kernels[index] for index in self.list_kernel_indexes("light"))
-        return max(kernel.count_patient_seconds(splits_segments) for kernel in kernels)
+        return max(kernel.count_patient_seconds() for kernel in kernels)
 
     def count_heavy_seconds(self, capacity: HeavyCapacity) -> float:
         """Return the most time of one run's scan of heavy tiles that fit capacity."""
         step_seconds, pooled_step_seconds = self.heavy_step_seconds
         return capacity.step_count * step_seconds + capacity.pooled_step_count * pooled_step_seconds
 
-    def count_binding_seconds(self) -> float:
-        """Return the most time that one patient's own texts add to the binding of one run."""
-        calls = list_calls(item for kernel in self.kernels for item in kernel.arguments)
-        durations = [call.text_seconds for call in calls]
-        # The plan's own estimate includes the time of the functions that DuckDB evaluates.
-        seconds = self.plan.patient_seconds * (math.inf in durations)
-        return seconds + MAX_OWN_TEXT_COUNT * sum(filter(math.isfinite, durations))
+    def estimate_segment_seconds(self, parameters: Parameters) -> float:
+        """Return a guess of one run's CPU time on a full segment. It reads nothing private."""
+        partition = Resolver({}).resolve_inputs([self.partition], parameters)[self.partition]
+        share, kernel = _INDEX_SHARE if partition.layout.index_column else 1, self.kernels[0]
+        cycles = kernel.fixed_cycles + _VARIABLE_SHARE * kernel.variable_cycles
+        cycles *= LANE_COUNT / kernel.lane_count / kernel.max_step_count
+        light_seconds = _SEGMENT_STEP_COUNT * (_STEP_SECONDS + cycles * _CYCLE_SECONDS)
+        pool_step_count = _POOL_STEP_COUNT // max(len(self.snapshot.segments), 1)
+        capacity = HeavyCapacity(int(share * _SEGMENT_STEP_COUNT / 16), pool_step_count)
+        return share * light_seconds + self.count_heavy_seconds(capacity)
+
+    def resolve_inputs(self, resolver: Resolver, parameters: Parameters) -> dict[Derived[Any], Any]:
+        """Return the partition and the kernels' arguments for a run."""
+        results = resolver.resolve_inputs(self._inputs, parameters)
+        self._constants |= {x: value for x, value in results.items() if not x.parameter_names}
+        self._inputs = [item for item in self._inputs if item.parameter_names]
+        return results | self._constants
 
     def list_kernel_indexes(self, region: str) -> range:
         """Return the indexes of the kernels that share the tiles of a region."""

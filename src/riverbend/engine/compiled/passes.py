@@ -65,7 +65,8 @@ def get_scratch_address(kernel: Kernel) -> int:
 
 def allocate_totals(count: int) -> NDArray[np.int64]:
     """Return count zeros that start at a cache line."""
-    array = np.zeros(count + 8, np.int64)
+    # The pages of np.zeros would fault when a patient's row first reaches them.
+    array = np.full(count + 8, 0, np.int64)
     return array[-_get_address(array) % 64 // 8 :][:count]
 
 
@@ -81,11 +82,13 @@ class _SnapshotCaches:
         self.block_lists = LruCache[Hashable, tuple[NDArray[np.int64]]](_MAX_BLOCK_LIST_COUNT)
 
 
-_caches = weakref.WeakKeyDictionary[Snapshot, _SnapshotCaches]()
+snapshot_caches = weakref.WeakKeyDictionary[Snapshot, _SnapshotCaches]()
 
 
 def _get_caches(snapshot: Snapshot) -> _SnapshotCaches:
-    return _caches.get(snapshot) or _caches.setdefault(snapshot, _SnapshotCaches(snapshot))
+    return snapshot_caches.get(snapshot) or snapshot_caches.setdefault(
+        snapshot, _SnapshotCaches(snapshot)
+    )
 
 
 def _encode_argument(value: Any) -> int:
@@ -118,7 +121,7 @@ class BoundRun:
         self.statistic, self.meter = statistic, meter or ScanMeter()
         resolver = _get_caches(statistic.snapshot).resolver
         # The kernels read the tables among these, which a cache may drop.
-        self._inputs = resolver.resolve_inputs(statistic.inputs, parameters)
+        self._inputs = statistic.resolve_inputs(resolver, parameters)
         self.partition: Partition = self._inputs[statistic.partition]
         # By the index of a kernel: its arguments and totals, and their addresses.
         self._buffers: dict[int, tuple[NDArray[np.uint64], NDArray[np.int64], int, int]] = {}

@@ -30,7 +30,7 @@ from riverbend.engine.compiled.ir.function import (
 )
 from riverbend.engine.compiled.operators.aggregation import AggregationCompiler
 from riverbend.engine.compiled.operators.scans import TileReader
-from riverbend.engine.compiled.scalars.uniforms import declare_parameters
+from riverbend.engine.compiled.scalars.uniforms import declare_plan
 from riverbend.model.relations import list_scans
 from riverbend.model.statistic import ParameterDomain
 from riverbend.query.limits import MAX_PATIENT_BYTES
@@ -95,17 +95,16 @@ class Kernel(NamedTuple):
         """Return the most time of the highest tile, for each of its steps."""
         return self.count_tile_seconds() / self.max_step_count
 
-    def count_patient_seconds(self, splits_segments: bool) -> float:
+    def count_patient_seconds(self) -> float:
         """Return the most time that one patient adds to a scan of the light tiles.
 
         She changes two tiles. One is at most as much higher as their class is wide, and its values
-        may go from the cheapest to the costliest. The other is new at worst. If segments are split
-        into parts, it may instead be a full tile that moves into a part.
+        may go from the cheapest to the costliest. The other is new at worst. Only her own lane's
+        separate work is added, since the other patients at most change tiles.
         """
         changed_cycles = _CLASS_WIDTH * self.fixed_cycles + self.variable_cycles
         changed_seconds = changed_cycles * LANE_COUNT / self.lane_count * CYCLE_SECONDS
-        other_lane_count = -1 if splits_segments else LANE_COUNT - 1
-        other_seconds = other_lane_count * self.lane_cycles * CYCLE_SECONDS
+        other_seconds = (LANE_COUNT - 1) * self.lane_cycles * CYCLE_SECONDS
         return changed_seconds + self.count_tile_seconds() - other_seconds
 
 
@@ -227,7 +226,7 @@ def emit_program(
             declarations.update(function.declarations)
             return
 
-    with declare_parameters(domains):
+    with declare_plan(plan, domains):
         light_limit = min(LIGHT_ROW_LIMIT, row_limit)
         add_kernel(*((LANE_COUNT, -(-light_limit // divisor)) for divisor in (1, 4, 16, 64)))
         if not kernels or kernels[0].max_step_count < light_limit:

@@ -12,6 +12,7 @@ from riverbend.engine.compiled.executor import CompiledStatistic, compile_plan
 from riverbend.engine.compiled.ir.function import UnsupportedPlanError
 from riverbend.engine.compiled.object_files import CompilerTimeoutError
 from riverbend.engine.memory import compute_min_memory_bytes
+from riverbend.model.statistic import decode_parameters, get_first_parameters
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.plan_cache import MAX_PLAN_COUNT, PlannedStatistic
 from riverbend.storage.snapshot import Snapshot
@@ -69,6 +70,8 @@ class CompiledPlans:
             compiled = compile_plan(
                 statistic.plan, domains, snapshot, self._directory, None, timeout_seconds
             )
+            parameters = decode_parameters(domains, get_first_parameters(domains))
+            segment_seconds = compiled.estimate_segment_seconds(parameters)
         except UnsupportedPlanError:
             return None
         except Exception as error:
@@ -84,13 +87,14 @@ class CompiledPlans:
             _PADDING_FACTOR * statistic.limits.patient_seconds, _MIN_POOL_SECONDS
         ):
             return None
-        patient_seconds = compiled.count_scan_seconds() + compiled.count_binding_seconds()
         groups = select_tile_groups(snapshot.schema, compiled.columns, compiled.layouts)
         min_bytes = compute_min_memory_bytes(compiled.scratch_bytes)
         limits = replace(
             statistic.limits,
-            patient_seconds=patient_seconds,
+            patient_seconds=compiled.count_scan_seconds(),
             min_memory_bytes=max(statistic.limits.min_memory_bytes, min_bytes),
             numbered_groups=tuple(groups.items()),
+            max_part_count=max(len(snapshot.segments), 1),
+            segment_seconds=segment_seconds,
         )
         return CompiledPlan(compiled, limits)

@@ -6,6 +6,8 @@ import os
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from riverbend.engine.executor import PreparedStatistic, prepare_statistic
 from riverbend.engine.memory import compute_min_memory_bytes
 from riverbend.engine.version import ENGINE_VERSION
@@ -109,6 +111,7 @@ class PlanCache:
         groups = select_plan_groups(plan, self.snapshot.schema)
         arrays = tuple(groups.items()), len(self.snapshot.segments)
         limits = tasks.PlanLimits(plan.patient_seconds, run_count, min_bytes, reads_order, *arrays)
+        limits = replace(limits, value_count=plan.release.value_count)
         prepared = prepare_statistic(plan, self.snapshot)
         if plan.patient_bytes <= _MAX_PREBOUND_PATIENT_BYTES:
             domains = code.statistic.parameters

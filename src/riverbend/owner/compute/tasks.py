@@ -82,6 +82,11 @@ class PlanLimits(msgspec.Struct, frozen=True, array_like=True):
     reads_earlier_order: bool = False
     numbered_groups: tuple[tuple[int, ArrayGroup], ...] = ()
     segment_count: int = 0
+    # Further parts would have no rows. 0 means no limit.
+    max_part_count: int = 0
+    value_count: int = 0
+    # A guess of one run's CPU time for each segment, from the plan alone, or 0 without one.
+    segment_seconds: float = 0.0
 
     @property
     def array_groups(self) -> dict[int, ArrayGroup]:

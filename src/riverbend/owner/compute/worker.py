@@ -30,6 +30,7 @@ from riverbend.owner.compute.worker_scans import (
     CompiledScan,
     ExactValues,
     ScanOutcome,
+    bind_constants,
     execute_pass,
     interpret_scan,
 )
@@ -160,6 +161,8 @@ class _Worker:
             with limit_compilation(task.max_compilation_seconds):
                 statistic = self._get_plans(task).get_statistic(code)
             compiled = None if task.is_interpreted else self._find_compiled(task, code, statistic)
+            if compiled:
+                bind_constants(compiled.statistic, statistic.code.statistic.parameters)
             return (compiled or statistic).limits
         memory_bytes = self._memory.limit_share(assignment.memory_bytes, self._chunks.mapped_bytes)
         if isinstance(task, tasks.ComputePass):

@@ -1,8 +1,9 @@
 """Executes and times the scans of a worker, each within its task's limits."""
 
+import contextlib
 import signal
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -10,9 +11,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from riverbend.engine.compiled.executor import CompiledStatistic
-from riverbend.engine.compiled.passes import BoundBatch, ScanMeter, scan_batches
+from riverbend.engine.compiled.passes import BoundBatch, BoundRun, ScanMeter, scan_batches
 from riverbend.engine.memory import reserve_memory
 from riverbend.engine.recovery import execute_with_recovery
+from riverbend.model.statistic import ParameterDomain, decode_parameters, get_first_parameters
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.plan_cache import PlannedStatistic
 from riverbend.query.render.expression_sql import Parameters
@@ -21,6 +23,8 @@ from riverbend.system.cores import read_core_wait_seconds
 _Result = TypeVar("_Result")
 # setitimer takes 0 to mean no timer.
 _MIN_TIMER_SECONDS = 1e-6
+# The CPU time and the elapsed time that planning may spend on binding.
+_PLANNING_LIMITS = 0.5, 2.0
 # For each run, its exact values and then the number of patients whom engine errors left out.
 ExactValues = list[NDArray[np.int64]]
 
@@ -45,11 +49,11 @@ class _ScanTimers:
     def __init__(self) -> None:
         self._is_running = False
 
-    def start_timers(self, task: tasks.ComputePartials) -> None:
+    def start_timers(self, max_cpu_seconds: float, timeout_seconds: float) -> None:
         self._is_running = True
         for signal_number, timer, seconds in (
-            (signal.SIGPROF, signal.ITIMER_PROF, task.max_cpu_seconds),
-            (signal.SIGALRM, signal.ITIMER_REAL, task.timeout_seconds),
+            (signal.SIGPROF, signal.ITIMER_PROF, max_cpu_seconds),
+            (signal.SIGALRM, signal.ITIMER_REAL, timeout_seconds),
         ):
             signal.signal(signal_number, self._interrupt_scan)
             signal.setitimer(timer, max(seconds, _MIN_TIMER_SECONDS))
@@ -71,13 +75,13 @@ class _ScanTimers:
 
 
 def _call_within_limits(
-    task: tasks.ComputePartials, function: Callable[[_ScanTimers], _Result]
+    limits: tuple[float, float], function: Callable[[_ScanTimers], _Result]
 ) -> _Result | None:
-    """Return the result of function, or None if a limit of task interrupts it."""
+    """Return the result of function, or None after the CPU time or the elapsed time of limits."""
     timers = _ScanTimers()
     try:
         try:
-            timers.start_timers(task)
+            timers.start_timers(*limits)
             result = function(timers)
             timers.check_interrupt()
             return result
@@ -101,9 +105,18 @@ def interpret_scan(
     start_times, part = _read_clocks(), (task.part_index, task.part_count)
     reserve_memory(statistic.plan)
     values = _call_within_limits(
-        task, lambda x: execute_with_recovery(statistic.prepared, batch, *part, x.check_interrupt)
+        (task.max_cpu_seconds, task.timeout_seconds),
+        lambda x: execute_with_recovery(statistic.prepared, batch, *part, x.check_interrupt),
     )
     return ScanOutcome(values or [], *(_read_clocks() - start_times).tolist())
+
+
+def bind_constants(statistic: CompiledStatistic, domains: Mapping[str, ParameterDomain]) -> None:
+    """Derive the tables that no parameter affects, unless that is slow, so that no run has to."""
+    # A run repeats a binding that fails.
+    with contextlib.suppress(Exception):
+        parameters = decode_parameters(domains, get_first_parameters(domains))
+        _call_within_limits(_PLANNING_LIMITS, lambda _: BoundRun(statistic, parameters))
 
 
 class CompiledScan:
@@ -115,7 +128,8 @@ class CompiledScan:
         start_times, part = _read_clocks(), (task.part_index, task.part_count)
         self.meter = ScanMeter(task.max_cpu_seconds, time.monotonic() + task.timeout_seconds)
         self.batch = _call_within_limits(
-            task, lambda _: BoundBatch(statistic, batch, *part, self.meter)
+            (task.max_cpu_seconds, task.timeout_seconds),
+            lambda _: BoundBatch(statistic, batch, *part, self.meter),
         )
         self.snapshot, self.binding_times = statistic.snapshot, _read_clocks() - start_times
         self.meter.max_cpu_seconds -= self.binding_times[0]

@@ -176,6 +176,18 @@ def estimate_covered_seconds(
     return max(seconds, _CLASS_SECONDS[cost_class] * share)
 
 
+def estimate_text_call_seconds(
+    cardinalities: CardinalityAnalysis,
+    inference: DomainInference,
+    texts: TextLengthCheck,
+    schema: Schema,
+    aggregations: Sequence[Aggregation],
+) -> float:
+    """Return the most time that DuckDB takes for one call of any function of aggregations."""
+    arguments = _ROW_COUNT, False, cardinalities, inference, texts, schema
+    return max(_PatientTime(item, *arguments).estimate_call_seconds() for item in aggregations)
+
+
 def has_ranked_join(
     cardinalities: CardinalityAnalysis,
     inference: DomainInference,
@@ -326,6 +338,14 @@ class _PatientTime:
             self._count_pairs(item) for item in joins if self._uses_duckdb or not is_searched(item)
         )
         return max(counts, default=0)
+
+    def estimate_call_seconds(self) -> float:
+        """Return the time of the costliest call of a function, on one row."""
+        times = (
+            _EXCEPTION_TIME * _may_raise(node) + self._estimate_text_time(node)
+            for node in self._lengths
+        )
+        return (_DUCKDB_TEXT_TIME + max(times, default=0)) / 1e9
 
     def estimate_own_text_seconds(self) -> float:
         """Return the time of the entries in lookup tables for the texts that only she has."""

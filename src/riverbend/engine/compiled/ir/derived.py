@@ -1,12 +1,16 @@
 """Numbers, tables and dictionaries that the host derives when it binds a run.
 
 They may depend on the run's parameters and on private dictionaries. Neither reaches the IR.
+A call on a private dictionary is padded to the time of the largest one in its class of sizes, so
+no patient's texts change the time of binding.
 """
 
+import functools
+import time
 import weakref
 from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, NamedTuple, TypeVar
 
 import numpy as np
 
@@ -16,28 +20,69 @@ from riverbend.system.caches import LruCache
 _Result = TypeVar("_Result", covariant=True)
 _Item = TypeVar("_Item")
 # The most entries of all lists and tables that a process keeps, in each of two caches.
-_MAX_CACHED_ENTRY_COUNT = 1 << 20
+_MAX_CACHED_ENTRY_COUNT = 1 << 21
 # What a cached result costs beside its entries.
 _RESULT_ENTRY_COUNT = 32
-# The time of one pass over a list in Python, and of a few over an array, for each entry.
-_DEFAULT_TEXT_SECONDS, ARRAY_TEXT_SECONDS = 1e-7, 1e-8
-_text_seconds: dict[object, float] = {len: 0}
+# The most time of one pass over a list in Python, and of a few over an array, for each entry.
+LIST_ENTRY_SECONDS, ARRAY_ENTRY_SECONDS = 2e-7, 2e-8
+# The most time of a call with empty arguments. NumPy takes the second.
+CALL_SECONDS, ARRAY_CALL_SECONDS = 2e-5, 2e-4
 _calls = weakref.WeakValueDictionary[Hashable, Any]()
 # By table and column.
 StoredTexts = Mapping[tuple[str, str], Sequence[str]]
 
 
-def declare_text_seconds(seconds: float) -> Callable[[_Item], _Item]:
-    """Declare a function's time for each text of a private dictionary, if it is not the default.
+class Cost(NamedTuple):
+    """Public bounds on the time of a call, and on the length of its result."""
 
-    With 0 it reads no dictionary in full, and its result is no table over one.
-    """
+    seconds: float
+    length: int
+
+
+# From the arguments of a call and a public bound on the length of each.
+CostModel = Callable[[Sequence[Any], Sequence[int]], Cost]
+
+
+def count_pass_cost(
+    arguments: Sequence[Any], lengths: Sequence[int], entry_seconds: float = 0.0
+) -> Cost:
+    """The default CostModel: one pass over all arguments, which takes entry_seconds if stated."""
+    seconds = CALL_SECONDS
+    for argument, length in zip(arguments, lengths, strict=True):
+        is_array = isinstance(argument, np.ndarray)
+        default_seconds = ARRAY_ENTRY_SECONDS if is_array else LIST_ENTRY_SECONDS
+        seconds += length * (entry_seconds or default_seconds) + is_array * ARRAY_CALL_SECONDS
+    return Cost(seconds, sum(lengths))
+
+
+def count_mapping_cost(
+    arguments: Sequence[Any], lengths: Sequence[int], entry_seconds: float = LIST_ENTRY_SECONDS
+) -> Cost:
+    """The CostModel of a function that maps each entry of its first argument to one result."""
+    return Cost(ARRAY_CALL_SECONDS + lengths[0] * entry_seconds, lengths[0])
+
+
+def count_no_cost(*_: object) -> Cost:
+    """The CostModel of a function that returns a number, in a time that no text affects."""
+    return Cost(0, 0)
+
+
+_cost_models: dict[object, CostModel] = {len: count_no_cost}
+
+
+def declare_cost(model: CostModel) -> Callable[[_Item], _Item]:
+    """Declare the CostModel of a function whose arguments may be private."""
 
     def declare_function(function: _Item) -> _Item:
-        _text_seconds[function] = seconds
+        _cost_models[function] = model
         return function
 
     return declare_function
+
+
+def declare_entry_seconds(seconds: float) -> Callable[[_Item], _Item]:
+    """Declare that a function takes at most seconds for each entry of its arguments."""
+    return declare_cost(functools.partial(count_pass_cost, entry_seconds=seconds))
 
 
 class Derived(Generic[_Result]):
@@ -50,8 +95,6 @@ class Derived(Generic[_Result]):
     arguments: tuple[Hashable, ...]
     parameter_names: tuple[str, ...]
     is_private: bool
-    # The time of this call for each private text, which is 0 unless it reads all of them.
-    text_seconds: float
 
     def __new__(cls, function: Callable[..., _Result], *arguments: Hashable) -> "Derived[_Result]":
         call: Derived[Any] | None = _calls.get((function, arguments))
@@ -64,8 +107,6 @@ class Derived(Generic[_Result]):
         names.update(map(str, arguments if function is _select_parameters else ()))
         call.parameter_names = tuple(sorted(names))
         call.is_private = function is _read_stored_texts or any(x.is_private for x in inputs)
-        is_table = any(item.text_seconds or item.function is _read_stored_texts for item in inputs)
-        call.text_seconds = is_table and _text_seconds.get(function, _DEFAULT_TEXT_SECONDS)
         return call
 
     @property
@@ -75,24 +116,14 @@ class Derived(Generic[_Result]):
 
     def compute_static(self) -> _Result:
         """Return the result, which is_static."""
-        return _STATIC_RESOLVER.resolve_input(self, {})
-
-
-def list_calls(roots: Iterable[Derived[Any]]) -> set[Derived[Any]]:
-    """Return roots and all their arguments that are Derived."""
-    calls, stack = set(), list(roots)
-    while stack:
-        if (call := stack.pop()) not in calls:
-            calls.add(call)
-            stack += (item for item in call.arguments if isinstance(item, Derived))
-    return calls
+        return _STATIC_RESOLVER.resolve_inputs([self], {})[self]  # type: ignore[no-any-return]
 
 
 def _select_parameters(*names: str) -> Parameters:
     raise NotImplementedError("a Resolver replaces this call")
 
 
-def _read_stored_texts(table: str, column: str) -> Sequence[str]:
+def _read_stored_texts(table: str, column: str, max_size: int) -> Sequence[str]:
     raise NotImplementedError("a Resolver replaces this call")
 
 
@@ -101,9 +132,13 @@ def derive_parameters(names: Iterable[str]) -> Derived[Parameters]:
     return Derived(_select_parameters, *sorted(set(names)))
 
 
-def derive_stored_texts(table: str, column: str) -> Derived[Sequence[str]]:
-    """Return the private dictionary of a column."""
-    return Derived(_read_stored_texts, table, column)
+def derive_stored_texts(table: str, column: str, max_size: int) -> Derived[Sequence[str]]:
+    """Return the private dictionary of a column. max_size is a public bound on its length."""
+    return Derived(_read_stored_texts, table, column, max_size)
+
+
+def _measure_length(value: object) -> int:
+    return len(value) if isinstance(value, list | tuple | range | np.ndarray) else 0
 
 
 class Resolver:
@@ -111,39 +146,52 @@ class Resolver:
 
     def __init__(self, stored_texts: StoredTexts) -> None:
         self._stored_texts = stored_texts
-        self._results = LruCache[Hashable, tuple[Any]](_MAX_CACHED_ENTRY_COUNT)
+        # Each result with a public bound on its length, which also decides the evictions.
+        self._results = LruCache[Hashable, tuple[Any, int]](_MAX_CACHED_ENTRY_COUNT)
 
     def resolve_inputs(
         self, inputs: Iterable[Derived[Any]], parameters: Parameters
     ) -> dict[Derived[Any], Any]:
         """Return the result of each of inputs in a run with parameters."""
-        return {item: self.resolve_input(item, parameters) for item in inputs}
+        return {item: self._resolve(item, parameters)[0] for item in inputs}
 
-    def resolve_input(self, derived: Derived[_Item], parameters: Parameters) -> _Item:
-        """Return the result of derived in a run with parameters."""
-        result: Any
-        if derived.function is _select_parameters:
-            result = {name: parameters[name] for name in derived.parameter_names}
-        elif derived.function is _read_stored_texts:
-            result = self._stored_texts[str(derived.arguments[0]), str(derived.arguments[1])]
+    def _resolve(self, item: Any, parameters: Parameters) -> tuple[Any, int]:
+        if not isinstance(item, Derived):
+            return item, _measure_length(item)
+        if item.function is _select_parameters:
+            return {name: parameters[name] for name in item.parameter_names}, 0
+        if item.function is _read_stored_texts:
+            table, column, max_size = item.arguments
+            return self._stored_texts[str(table), str(column)], int(str(max_size))
+        # A public result has its own cache, from which no private table evicts it.
+        results = (self if item.is_private else _STATIC_RESOLVER)._results
+        key = item, *[parameters[name] for name in item.parameter_names]
+        if entry := results.find_value(key):
+            return entry
+        pairs = [self._resolve(argument, parameters) for argument in item.arguments]
+        arguments = [argument for argument, _ in pairs]
+        if item.is_private:
+            entry = call_padded(item.function, arguments, [length for _, length in pairs])
         else:
-            # A public result has its own cache, from which no private table evicts it.
-            result = (self if derived.is_private else _STATIC_RESOLVER)._find_or_compute(
-                derived, parameters
-            )
-        return result  # type: ignore[no-any-return]
+            entry = (result := item.function(*arguments)), _measure_length(result)
+        return results.store_value(key, entry, _RESULT_ENTRY_COUNT + entry[1])
 
-    def _find_or_compute(self, derived: Derived[Any], parameters: Parameters) -> Any:
-        key = derived, *(parameters[name] for name in derived.parameter_names)
-        if entry := self._results.find_value(key):
-            return entry[0]
-        arguments = (
-            self.resolve_input(item, parameters) if isinstance(item, Derived) else item
-            for item in derived.arguments
-        )
-        result = derived.function(*arguments)
-        size = len(result) if isinstance(result, list | tuple | np.ndarray) else 0
-        return self._results.store_value(key, (result,), _RESULT_ENTRY_COUNT + size)[0]
+
+def count_cost(function: object, arguments: Sequence[Any], lengths: Sequence[int]) -> Cost:
+    """Return the Cost of a call. lengths has a public bound on the length of each argument."""
+    return _cost_models.get(function, count_pass_cost)(arguments, lengths)
+
+
+def call_padded(
+    function: Callable[..., Any], arguments: Sequence[Any], lengths: Sequence[int]
+) -> tuple[Any, int]:
+    """Return the result of a call and the bound on its length, after the CPU time of its Cost."""
+    cost = count_cost(function, arguments, lengths)
+    end_time = cost.seconds and time.thread_time() + cost.seconds
+    result = function(*arguments)
+    while end_time and time.thread_time() < end_time:
+        pass
+    return result, cost.length
 
 
 _STATIC_RESOLVER = Resolver({})

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from riverbend.engine.compiled.ir.control import Scalar, compute_address
-from riverbend.engine.compiled.ir.derived import Derived, declare_text_seconds
+from riverbend.engine.compiled.ir.derived import Derived, count_no_cost, declare_cost
 from riverbend.engine.compiled.ir.function import (
     Element,
     broadcast_operand,
@@ -39,6 +39,7 @@ def _load_entry(base: str, indexes: dict[Hashable, int], key: Hashable, type_nam
         return emit(f"load {type_name}, ptr {compute_address(base, index, 8)}", 0)
 
 
+@declare_cost(count_no_cost)
 def _encode_double(number: float) -> int:
     return int(struct.unpack("<q", struct.pack("<d", number))[0])
 
@@ -76,7 +77,7 @@ def _encode_table(entries: Sequence[float], element: Element, min_length: int) -
     return table
 
 
-@declare_text_seconds(0)
+@declare_cost(count_no_cost)
 def _get_last_index(table: NDArray[Any]) -> int:
     # The last entry is the padding of a gather.
     return len(table) - 2

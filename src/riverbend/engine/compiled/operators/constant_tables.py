@@ -1,13 +1,12 @@
 """Code lists and other constant tables. A lookup gives each left row its candidate rows."""
 
 import itertools
-import math
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
 from riverbend.engine.compiled.ir.control import Scalar
-from riverbend.engine.compiled.ir.derived import Derived, declare_text_seconds
+from riverbend.engine.compiled.ir.derived import Cost, Derived, declare_cost
 from riverbend.engine.compiled.ir.masks import TRUE, Mask
 from riverbend.engine.compiled.ir.values import (
     Value,
@@ -20,6 +19,9 @@ from riverbend.engine.compiled.operators.rows import Rows, create_single_rows, l
 from riverbend.engine.compiled.scalars.expressions import Row, evaluate, find_expression
 from riverbend.engine.compiled.scalars.lookups import look_up
 from riverbend.engine.compiled.scalars.tabulation import (
+    TRANSFER_SECONDS,
+    count_evaluation_seconds,
+    count_query_cost,
     evaluate_entries,
     find_domain,
     look_up_results,
@@ -28,6 +30,7 @@ from riverbend.engine.compiled.scalars.texts import list_distinct_values
 from riverbend.engine.compiled.scalars.uniforms import derive_parameters_of, derive_uniforms
 from riverbend.model.expressions import BOOLEAN, INTEGER, Column, Constant, Expression, Operation
 from riverbend.model.relations import Values
+from riverbend.query.analysis.constant_matches import count_constant_matches
 from riverbend.query.render.evaluation import (
     execute_query,
     render_total_expression,
@@ -48,12 +51,17 @@ class ConstantTable:
     """The rows of a Values node."""
 
     def __init__(self, node: Values) -> None:
-        self.row_count = len(node.rows)
+        self.node, self.row_count = node, len(node.rows)
         self._cells = {
             column: [row[index] for row in node.rows] or [Constant(None, column.type)]
             for index, column in enumerate(node.columns)
         }
         self.values = {column: derive_uniforms(cells) for column, cells in self._cells.items()}
+
+    def has_distinct_constants(self, node: object) -> bool:
+        """Tell whether node is one of the columns, and has another constant in each row."""
+        cells = self._cells.get(node, ()) if isinstance(node, Column) else ()
+        return len({cell for cell in cells if isinstance(cell, Constant)}) == self.row_count
 
     def read_row(self, indexes: Value, mask: Mask) -> Row:
         """Return each lane's row at that lane's index."""
@@ -83,11 +91,27 @@ def _group_equal_rows(keys: Sequence[Any], values: Sequence[Any]) -> _Matches:
     return list(matches.values())
 
 
-@declare_text_seconds(math.inf)
+def _count_matching_cost(arguments: Sequence[Any], lengths: Sequence[int]) -> Cost:
+    condition, columns, (pair_seconds, max_count), parameters, _, *values = arguments
+    key_count, row_count = lengths[4:6]
+    seconds = key_count * (row_count * pair_seconds + (2 + 2 * max_count) * TRANSFER_SECONDS)
+    # DuckDB reads no constant row without a key, and NULL is no patient's text.
+    evaluate_nothing = partial(_query_key_matches, condition, columns, parameters, values, [None])
+    return count_query_cost(evaluate_nothing, seconds, key_count * max_count + 1)
+
+
+@declare_cost(_count_matching_cost)
 def _query_matches(
-    condition: Expression, columns: Sequence[Column], parameters: Parameters, *values: Sequence[Any]
+    condition: Expression,
+    columns: Sequence[Column],
+    _bounds: tuple[float, int],
+    parameters: Parameters,
+    *values: Sequence[Any],
 ) -> _Matches:
-    """The first of columns is the key, and the others are those of the constant rows."""
+    """The first of columns is the key, and the others are those of the constant rows.
+
+    _bounds has the most time of one pair, and the most matches of one key.
+    """
     query = partial(_query_key_matches, condition, columns, parameters, values[1:])
     return evaluate_entries(query, values[0], ())
 
@@ -131,14 +155,16 @@ def _list_first_matches(matches: _Matches, absent_index: int) -> list[int]:
     return [rows[0] if rows else absent_index for rows in matches]
 
 
-def _look_up_matches(table: ConstantTable, matches: Derived[_Matches], key: Value) -> Rows:
-    """key is an index into matches, or NULL."""
-    max_count = last_index = table.row_count
+def _look_up_matches(
+    table: ConstantTable, matches: Derived[_Matches], key: Value, max_count: int
+) -> Rows:
+    """key is an index into matches, or NULL. No key has over max_count matches."""
     if matches.is_static:
         max_count = max(map(len, matches.compute_static()), default=0)
-    last_index -= 1
+    last_index = table.row_count - 1
     if max_count <= 1:
-        index = look_up(key, Derived(_list_first_matches, matches, last_index + 1), 0, max_count)
+        firsts = Derived(_list_first_matches, matches, table.row_count)
+        index = look_up(key, firsts, 0, table.row_count)
         has_match = key.valid & (index <= last_index)
         return create_single_rows(table.read_row(index.with_range(0, last_index), has_match))
     counts = select_value(
@@ -180,7 +206,23 @@ def find_candidates(
 def _find_equal_rows(table: ConstantTable, key: Expression, values: Derived[Any], row: Row) -> Rows:
     keys = Derived(list_distinct_values, values)
     index = find_expression(key, row, keys, table.row_count).mask_lanes(row.mask)
-    return _look_up_matches(table, Derived(_group_equal_rows, keys, values), index)
+    return _look_up_matches(table, Derived(_group_equal_rows, keys, values), index, table.row_count)
+
+
+def _bound_matches(table: ConstantTable, conditions: Sequence[Expression]) -> int:
+    """Return the most rows of table for which conditions hold with any one left row."""
+
+    def is_counted(node: Expression) -> bool:
+        # The count for a CASE holds only if each of its branches stands for one row.
+        if not isinstance(node, Operation) or node.operator != "case":
+            return True
+        keys = {getattr(test, "arguments", [None])[0] for test in node.arguments[:-1:2]}
+        return all(table.has_distinct_constants(key) for key in keys)
+
+    condition = Operation(
+        "and", (Constant(True, BOOLEAN), *filter(is_counted, conditions)), BOOLEAN
+    )
+    return count_constant_matches(condition, table.node, is_bound=True)
 
 
 def _find_matching_rows(
@@ -191,6 +233,8 @@ def _find_matching_rows(
     condition = Operation("and", tuple(conditions), BOOLEAN) if conditions[1:] else conditions[0]
     columns = [column for column in table.values if column in list_columns(condition)]
     values = domain.values, *(table.values[column] for column in columns)
-    arguments = condition, (key, *columns), derive_parameters_of(condition), *values
+    max_count = _bound_matches(table, conditions)
+    bounds = count_evaluation_seconds(condition), max_count
+    arguments = condition, (key, *columns), bounds, derive_parameters_of(condition), *values
     index = domain.position.mask_lanes(row.mask)
-    return _look_up_matches(table, Derived(_query_matches, *arguments), index)
+    return _look_up_matches(table, Derived(_query_matches, *arguments), index, max_count)

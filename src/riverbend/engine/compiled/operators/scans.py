@@ -170,7 +170,7 @@ class TileReader:
             code = pass_array_length(NullCode(schema.table, stored.name))
             null_code = broadcast_scalar(code, 0, value_count)
             if column.type == "text":
-                texts = derive_stored_texts(schema.table, stored.name)
+                texts = derive_stored_texts(schema.table, stored.name, value_count)
                 dictionary = Dictionary(texts, value_count, NOMINAL_DICTIONARY_SIZE)
         planes = tuple(
             self._load_plane(schema.table, stored.name, x, step)

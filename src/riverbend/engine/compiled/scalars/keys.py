@@ -4,10 +4,7 @@ import struct
 from collections.abc import Sequence
 from typing import Any
 
-import numpy as np
-from numpy.typing import NDArray
-
-from riverbend.engine.compiled.ir.derived import Derived
+from riverbend.engine.compiled.ir.derived import Derived, declare_entry_seconds
 from riverbend.engine.compiled.ir.function import get_function
 from riverbend.engine.compiled.ir.inputs import pass_number
 from riverbend.engine.compiled.ir.masks import FALSE, TRUE
@@ -20,11 +17,11 @@ from riverbend.engine.compiled.ir.values import (
     to_value,
 )
 from riverbend.engine.compiled.scalars.lookups import (
-    Ranges,
     find_index,
     find_source,
     get_range_field,
     look_up,
+    number_members,
 )
 from riverbend.engine.compiled.scalars.text_tests import find_text_ranges
 
@@ -40,13 +37,6 @@ def encode_numbers(numbers: Sequence[Any], is_double: bool) -> list[int]:
     return [word ^ 2**63 - 1 if word < 0 else word for word in words]
 
 
-def _index_ranges(ranges: Ranges, size: int, absent_index: int) -> NDArray[np.int64]:
-    table = np.full(size, absent_index)
-    for index, (start, end) in enumerate(ranges):
-        table[start:end] = index
-    return table
-
-
 def _find_text(value: Value, items: Derived[Any], max_count: int, length: int | None) -> Value:
     assert value.dictionary
     texts, max_size = value.dictionary.texts, value.dictionary.max_size
@@ -57,7 +47,7 @@ def _find_text(value: Value, items: Derived[Any], max_count: int, length: int | 
         or find_source(value)
         or max_count > _MAX_TESTED_RANGE_COUNT // (4 if has_permutations else 1)
     ):
-        table = Derived(_index_ranges, ranges, Derived(len, texts), max_count)
+        table = Derived(number_members, ranges, texts, max_count)
         return look_up(value, table, 0, max_count)
     index = to_value(max_count)
     for number in range(max_count):
@@ -68,6 +58,7 @@ def _find_text(value: Value, items: Derived[Any], max_count: int, length: int | 
     return index
 
 
+@declare_entry_seconds(5e-7)
 def _index_entries(entries: Sequence[int], numbers: Sequence[int], absent_index: int) -> list[int]:
     indexes = {number: index for index, number in enumerate(numbers)}
     return [indexes.get(entry, absent_index) for entry in entries]

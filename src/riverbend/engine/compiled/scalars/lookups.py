@@ -20,7 +20,16 @@ from riverbend.engine.compiled.ir.control import (
     open_preheader,
     scale_frequency,
 )
-from riverbend.engine.compiled.ir.derived import ARRAY_TEXT_SECONDS, Derived, declare_text_seconds
+from riverbend.engine.compiled.ir.derived import (
+    ARRAY_CALL_SECONDS,
+    ARRAY_ENTRY_SECONDS,
+    Cost,
+    Derived,
+    Dictionary,
+    count_no_cost,
+    declare_cost,
+    declare_entry_seconds,
+)
 from riverbend.engine.compiled.ir.function import (
     Element,
     apply_operation,
@@ -50,6 +59,8 @@ _MAX_UNROLLED_RANGE_COUNT, _MAX_LOOPED_RANGE_COUNT = 6, 48
 _MAX_PIECE_COUNT, _MAX_STATIC_TABLE_LENGTH = 24, 2**17
 # AVX-512 reads any of 64 words of 16 bits with one permutation.
 _PERMUTED_WORD_COUNT, _MAX_PERMUTATION_COUNT = 64, 24
+# The most time that binding takes for each range, in one pass.
+_RANGE_SECONDS = 3e-6
 
 
 def derive_constant(value: Any) -> Derived[Any]:
@@ -137,21 +148,18 @@ def _subtract_number(entries: Sequence[int], number: int) -> NDArray[np.int64]:
     return np.asarray(entries, np.int64) - number
 
 
-@declare_text_seconds(ARRAY_TEXT_SECONDS)
 def _pack_entries(entries: NDArray[np.int64], entry_bits: int) -> NDArray[np.int64]:
-    rows = np.pad(entries, (0, -len(entries) % 16)).reshape(-1, 16 // entry_bits)
+    rows = np.append(entries, np.zeros(-len(entries) % 16, np.int64)).reshape(-1, 16 // entry_bits)
     words: NDArray[np.int64] = ((rows & 2**entry_bits - 1) << np.arange(0, 16, entry_bits)).sum(1)
     return words
 
 
-@declare_text_seconds(ARRAY_TEXT_SECONDS)
 def _pack_increments(entries: NDArray[np.int64]) -> NDArray[np.int64]:
     increments = np.diff(entries, prepend=0)
     increments[::16] = 0
     return _pack_entries(increments, 1)
 
 
-@declare_text_seconds(ARRAY_TEXT_SECONDS)
 def _sample_entries(entries: NDArray[np.int64]) -> NDArray[np.int64]:
     return entries[::16]
 
@@ -193,6 +201,7 @@ def _permute_words(index: Value, words: Derived[Any]) -> Value:
     return results[0]
 
 
+@declare_entry_seconds(_RANGE_SECONDS)
 def merge_ranges(ranges: Ranges, low: int, high: int) -> Ranges:
     """Return the union of any ranges, within low to high inclusive."""
     merged: list[tuple[int, int]] = []
@@ -219,12 +228,14 @@ def test_entries(index: Value, entries: Derived[Any]) -> Mask:
     return ~look_up(index, entries, 0, 1).equals(0)
 
 
+@declare_cost(count_no_cost)
 def get_range_field(ranges: Ranges, index: int, is_length: bool) -> int:
     """Return the start or the length of a range as a signed 64-bit integer, or 0 past the last."""
     start, end = ranges[index] if index < len(ranges) else (0, 0)
     return ((end - start if is_length else start) + 2**63) % 2**64 - 2**63
 
 
+@declare_entry_seconds(_RANGE_SECONDS)
 def _flatten_ranges(ranges: Ranges, count: int) -> list[int]:
     return [get_range_field(ranges, i, flag) for i in range(count) for flag in (False, True)]
 
@@ -233,12 +244,27 @@ def _list_members(ranges: Ranges) -> list[int]:
     return [number for start, end in ranges for number in range(start, end)]
 
 
-def _mark_members(ranges: Ranges) -> NDArray[np.int64]:
-    # The last entry stands for all greater codes.
-    table = np.zeros(ranges[-1][1] + 1 if ranges else 1, np.int64)
-    for start, end in ranges:
-        table[start:end] = 1
+def _count_filling_cost(_: Sequence[Any], lengths: Sequence[int]) -> Cost:
+    range_count, text_count, *_ = lengths
+    seconds = range_count * _RANGE_SECONDS + text_count * ARRAY_ENTRY_SECONDS
+    return Cost(ARRAY_CALL_SECONDS + seconds, text_count + 1)
+
+
+@declare_cost(_count_filling_cost)
+def number_members(ranges: Ranges, texts: Sequence[str], absent_index: int) -> NDArray[np.int64]:
+    """Return the index of each text's range, or absent_index. One more entry has no text."""
+    table = np.full(len(texts) + 1, absent_index)
+    for index, (start, end) in enumerate(ranges):
+        table[start:end] = index
     return table
+
+
+def _mark_members(indexes: NDArray[np.int64]) -> NDArray[np.int64]:
+    return (indexes >= 0).astype(np.int64)
+
+
+def _derive_marks(ranges: Derived[Ranges], dictionary: Dictionary) -> Derived[Any]:
+    return Derived(_mark_members, Derived(number_members, ranges, dictionary.texts, -1))
 
 
 def test_ranges(value: Value, ranges: Derived[Ranges], count: Derived[int], max_count: int) -> Mask:
@@ -254,7 +280,7 @@ def test_ranges(value: Value, ranges: Derived[Ranges], count: Derived[int], max_
             codes = _list_members(ranges.compute_static())
             return unite_masks(_test_planes(value.planes, code) for code in codes)
     if value.dictionary and find_source(value):
-        return ~look_up(value, Derived(_mark_members, ranges), 0, 1).equals(0)
+        return ~look_up(value, _derive_marks(ranges, value.dictionary), 0, 1).equals(0)
     element = choose_element(0, value.high - value.low + 1)
 
     def test_range(start: str, length: str) -> Mask:
@@ -280,7 +306,7 @@ def test_ranges(value: Value, ranges: Derived[Ranges], count: Derived[int], max_
         is_long = length > _MAX_LOOPED_RANGE_COUNT
         with branch_if(is_long):
             if value.dictionary:
-                result.write_mask(test_entries(value, Derived(_mark_members, ranges)))
+                result.write_mask(test_entries(value, _derive_marks(ranges, value.dictionary)))
             else:
                 numbers = Derived(_list_members, ranges)
                 result.write_mask(find_index(value, numbers, max_count).valid)

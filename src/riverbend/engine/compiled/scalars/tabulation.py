@@ -1,16 +1,25 @@
 """Evaluates an expression in DuckDB once for each possible input, and looks up its results."""
 
 import contextlib
+import functools
 import itertools
 import logging
 import math
+import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from riverbend.engine.compiled.ir.derived import Derived, Dictionary, declare_text_seconds
+from riverbend.engine.compiled.ir.derived import (
+    Cost,
+    Derived,
+    Dictionary,
+    count_mapping_cost,
+    count_pass_cost,
+    declare_cost,
+)
 from riverbend.engine.compiled.ir.inputs import pass_number
 from riverbend.engine.compiled.ir.masks import TRUE, intersect_masks
 from riverbend.engine.compiled.ir.packing import Codec
@@ -18,7 +27,11 @@ from riverbend.engine.compiled.ir.values import Value, restrict_range, to_boolea
 from riverbend.engine.compiled.scalars.dates import count_months
 from riverbend.engine.compiled.scalars.lookups import look_up, test_entries
 from riverbend.engine.compiled.scalars.texts import encode_texts, list_distinct_values
-from riverbend.engine.compiled.scalars.uniforms import derive_parameters_of, find_public_range
+from riverbend.engine.compiled.scalars.uniforms import (
+    derive_parameters_of,
+    find_public_range,
+    get_text_call_seconds,
+)
 from riverbend.model.expressions import (
     COMPARISON_OPERATORS,
     Call,
@@ -33,6 +46,10 @@ from riverbend.query.render.expression_sql import Parameters
 from riverbend.system.errors import InvalidRequestError
 
 _logger = logging.getLogger(__name__)
+# The most time of passing one value to or from DuckDB, and of a simple operation for each argument.
+TRANSFER_SECONDS, _ARGUMENT_SECONDS = 1.5e-6, 5e-9
+# Beside its rows, a query takes at most this long, plus this many times a query without rows.
+_QUERY_SECONDS, _QUERY_FACTOR = 5e-4, 2
 # These are NULL exactly if an argument is, given that their integers are small constants.
 _TOTAL_FUNCTIONS = (
     *("like", "upper", "lower", "reverse", "length", "trim", "ltrim", "rtrim", "concat", "replace"),
@@ -49,6 +66,11 @@ class Domain(NamedTuple):
     nominal_size: int
 
 
+def _count_prepending_cost(arguments: Sequence[Any], lengths: Sequence[int]) -> Cost:
+    return count_pass_cost(arguments, [lengths[0] + 1])
+
+
+@declare_cost(_count_prepending_cost)
 def _prepend_null(values: Sequence[Any]) -> list[Any]:
     return [None, *values]
 
@@ -91,9 +113,42 @@ def evaluate_entries(
     return [default]
 
 
-@declare_text_seconds(math.inf)
+def count_evaluation_seconds(node: Expression) -> float:
+    """Return the most time in which DuckDB evaluates node on one row."""
+    if not isinstance(node, Operation | Call):
+        return 0.0
+    durations = list(map(count_evaluation_seconds, node.arguments))
+    name = node.operator if isinstance(node, Operation) else node.function
+    if name == "case":
+        durations = [*durations[:-1:2], max(*durations[1::2], durations[-1])]
+    is_simple = isinstance(node, Operation) and name != "like"
+    own_seconds = len(node.arguments) * _ARGUMENT_SECONDS
+    return sum(durations) + own_seconds + (0 if is_simple else get_text_call_seconds())
+
+
+def count_query_cost(evaluate_nothing: Callable[[], object], seconds: float, length: int) -> Cost:
+    """Return the cost of a query whose rows take seconds. Its public part is measured."""
+    start_time = time.thread_time()
+    evaluate_nothing()
+    return Cost(
+        _QUERY_SECONDS + _QUERY_FACTOR * (time.thread_time() - start_time) + seconds, length
+    )
+
+
+def _count_product_cost(arguments: Sequence[Any], lengths: Sequence[int]) -> Cost:
+    fields, sizes = arguments[:4], lengths[4:]
+    entry_seconds = fields[2] + TRANSFER_SECONDS * (len(sizes) + 1)
+    evaluate_nothing = functools.partial(_evaluate_product, *fields, *[[]] * len(sizes))
+    return count_query_cost(evaluate_nothing, math.prod(sizes) * entry_seconds, math.prod(sizes))
+
+
+@declare_cost(_count_product_cost)
 def _evaluate_product(
-    node: Expression, names: Sequence[str], parameters: Parameters, *domains: Sequence[Any]
+    node: Expression,
+    names: Sequence[str],
+    _evaluation_seconds: float,
+    parameters: Parameters,
+    *domains: Sequence[Any],
 ) -> list[Any]:
     def evaluate(rows: Sequence[Any]) -> list[Any]:
         columns = {name: [row[index] for row in rows] for index, name in enumerate(names)}
@@ -113,8 +168,8 @@ def tabulate_expression(node: Expression, inputs: Mapping[Column, Value]) -> Val
         size = pass_number(Derived(len, domain.values), 0, domain.position.high + 1)
         index = index * size + domain.position
     names = tuple(column.name for column in inputs)
-    arguments = node, names, derive_parameters_of(node), *(domain.values for domain in domains)
-    results = Derived(_evaluate_product, *arguments)
+    arguments = node, names, count_evaluation_seconds(node), derive_parameters_of(node)
+    results = Derived(_evaluate_product, *arguments, *(domain.values for domain in domains))
     (column, source), *others = inputs.items()
     if column.type.kind == "date" and not others and source.valid == TRUE and results.is_static:
         index, results = _reduce_dates(source, results) or (index, results)
@@ -165,6 +220,7 @@ def _mark_values(results: Sequence[Any]) -> list[bool]:
     return [item is not None for item in results]
 
 
+@declare_cost(count_mapping_cost)
 def _replace_nulls(entries: Sequence[Any], results: Sequence[Any], null_entry: int) -> list[Any]:
     pairs = zip(entries, results, strict=True)
     return [null_entry if result is None else entry for entry, result in pairs]

@@ -6,9 +6,9 @@ Binding finds each range by bisection.
 
 import bisect
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from riverbend.engine.compiled.ir.derived import Derived, declare_text_seconds
+from riverbend.engine.compiled.ir.derived import CALL_SECONDS, Cost, Derived, declare_cost
 from riverbend.engine.compiled.ir.values import Value, to_boolean
 from riverbend.engine.compiled.scalars.lookups import Ranges, test_ranges
 from riverbend.engine.compiled.scalars.uniforms import (
@@ -30,6 +30,7 @@ from riverbend.model.expressions import (
 from riverbend.query.builders import substitute_expressions
 from riverbend.query.render.evaluation import evaluate_expression
 
+_COMPARISON_SECONDS = 2.5e-7
 MIRRORED_COMPARISONS = {
     "less": "greater",
     "less_equal": "greater_equal",
@@ -98,7 +99,13 @@ def has_ranges(test: TextTest) -> bool:
     return not any(split_pattern(item or "")[1].strip("%") for item in patterns)
 
 
-@declare_text_seconds(0)
+def _count_search_cost(_: Sequence[Any], lengths: Sequence[int]) -> Cost:
+    text_count, *_, operand_count = lengths
+    level_seconds = _COMPARISON_SECONDS * 2 * operand_count
+    return Cost(3 * CALL_SECONDS + (text_count.bit_length() + 8) * level_seconds, operand_count)
+
+
+@declare_cost(_count_search_cost)
 def find_text_ranges(
     texts: Sequence[str], prefix_length: int | None, name: str, operands: Sequence[str | None]
 ) -> Ranges:

@@ -1,28 +1,37 @@
 """A text is its index in a sorted dictionary, which may be known only when a run is bound."""
 
 import bisect
+import functools
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from typing import Any
 
-from riverbend.engine.compiled.ir.derived import Derived, Dictionary, declare_text_seconds
+from riverbend.engine.compiled.ir.derived import (
+    Derived,
+    Dictionary,
+    count_mapping_cost,
+    count_no_cost,
+    declare_cost,
+    declare_entry_seconds,
+)
 from riverbend.engine.compiled.ir.inputs import pass_number
 from riverbend.engine.compiled.ir.values import Value
 from riverbend.engine.compiled.scalars.lookups import look_up
 
 
+@declare_entry_seconds(1e-6)
 def list_distinct_values(*lists: Iterable[Any]) -> list[Any]:
     """Return the values of all lists in ascending order, without NULL."""
     return sorted(set().union(*lists) - {None})
 
 
-@declare_text_seconds(5e-7)
+@declare_cost(functools.partial(count_mapping_cost, entry_seconds=1e-6))
 def encode_texts(texts: Sequence[str | None], dictionary: Sequence[str]) -> list[int]:
     """Return the code of each of texts, and 0 for NULL."""
     return [0 if text is None else bisect.bisect_left(dictionary, text) for text in texts]
 
 
-@declare_text_seconds(0)
+@declare_cost(count_no_cost)
 def _encode_only_text(texts: Sequence[str], dictionary: Sequence[str]) -> int:
     return encode_texts(texts, dictionary)[0] if texts else 0
 
@@ -52,12 +61,12 @@ def recode_text(value: Value, dictionary: Dictionary) -> Value:
     return replace(code, valid=value.valid, dictionary=dictionary, is_uniform=value.is_uniform)
 
 
-@declare_text_seconds(2e-7)
+@declare_entry_seconds(5e-7)
 def _list_prefixes(texts: Sequence[str], length: int) -> list[str]:
     return list(dict.fromkeys([text[:length] for text in texts]))
 
 
-@declare_text_seconds(2e-7)
+@declare_entry_seconds(5e-7)
 def _number_prefixes(texts: Sequence[str], length: int) -> list[int]:
     codes: dict[str, int] = {}
     return [codes.setdefault(text[:length], len(codes)) for text in texts]

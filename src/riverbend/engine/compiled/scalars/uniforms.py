@@ -32,6 +32,7 @@ from riverbend.model.expressions import (
 )
 from riverbend.model.scalars import parse_scalar
 from riverbend.model.statistic import ParameterDomain
+from riverbend.query.plan import Plan
 from riverbend.query.render.evaluation import evaluate_constants
 from riverbend.query.render.expression_sql import Parameters
 
@@ -43,12 +44,15 @@ _TYPE_RANGES: dict[str, tuple[Any, Any]] = {
 # The results of these functions count characters, or are code points.
 _COUNTING_FUNCTIONS, _MAX_COUNT = ("length", "strpos", "ascii"), 2**31 - 2
 _domains = contextvars.ContextVar[Mapping[str, ParameterDomain]]("parameter_domains")
+_text_call_seconds = contextvars.ContextVar[float]("text_call_seconds")
+get_text_call_seconds = _text_call_seconds.get
 
 
 @contextlib.contextmanager
-def declare_parameters(domains: Mapping[str, ParameterDomain]) -> Iterator[None]:
-    """Lower the enclosed expressions for any values within domains."""
+def declare_plan(plan: Plan, domains: Mapping[str, ParameterDomain]) -> Iterator[None]:
+    """Lower the enclosed expressions of plan for any parameters within domains."""
     token = _domains.set(domains)
+    _text_call_seconds.set(plan.text_call_seconds)
     try:
         yield
     finally:
