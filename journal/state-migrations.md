@@ -65,8 +65,9 @@ replica can be sent a log with entries of all three formats.
 methods whose name some kept code reads: about 8,200 lines. For 1,000 fuzzed logs of the hub and 1,000 of an owner, which 70aff79d recorded, the copy gives tables that are equal
 byte for byte. Sixty of each are stored.
 
-`format4/` is still a whole copy, so `migrations/` has 23,700 lines. Only about 250 of its 6,600 lines are absent from `format5/`, but subclassing does not remove the rest at once.
-Format 5 appended fields to `Run`, `OwnerRecord` and `BudgetStatus`, which are stored as arrays. An inherited method constructs the longer struct, so its tables are equal
-in meaning but not in bytes, and the recorded digests would no longer check anything. Either the classes of `format5/` name those three types in class attributes, or the recordings are compared after decoding.
+`format4/` was a whole copy too, which brought `migrations/` to 23,700 lines. It now has only subclasses with the methods that format 5 changed, found by comparing syntax trees: 1,500 lines in place of 6,600.
+The obstacle was that format 5 appended fields to five stored structs. An inherited method constructs the longer struct, so its tables would be equal in meaning but not in bytes, and the recorded digests would check nothing.
+Class attributes with the three stored types would miss the structs inside commands. So `format5/` stores each struct through `Store.encode_value`, and the store of format 4 drops the added fields there.
+The stored logs and 400 further ones of each state machine of 168bdbac give equal bytes, and so do the 320 conversions of the stored logs before and after the change.
 
 Earlier rounds stored the archive of the unpublished release, and rewrote it with each change of format. The tests now record it on each run until the changelog drops "(unreleased)".

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from riverbend.migrations.format4.network_records import MembershipDocument
+from riverbend.migrations.format5.network_records import MembershipDocument
 from riverbend.protocol.encoding import encode
 from tests.formats.old_states import MemoryReplica
 from tests.owner.state_harness import wrap_document

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from riverbend.migrations.format4.documents import RequestDocument
+from riverbend.migrations.format5.documents import RequestDocument
 from riverbend.model.formula import Model
 from riverbend.protocol.encoding import decode
 from tests.formats.old_states import MemoryReplica

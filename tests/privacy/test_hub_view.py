@@ -3,7 +3,6 @@
 import json
 
 from riverbend.audit.export import export_ledger
-from riverbend.migrations.format4.owner import publications as earlier_publications
 from riverbend.owner.state.publications import (
     Publication,
     decrypt_publication,
@@ -72,8 +71,6 @@ def test_the_length_of_a_publication_hides_its_row_count():
 def test_a_publication_without_row_counts_keeps_the_ciphertext_of_format_4():
     fields = "operator", DATASET, "id", load_default_schema(), "snapshot"
     entry = encrypt_publication(Publication(*fields), b"secret")
-    earlier = earlier_publications.Publication(*fields)
-    assert (
-        entry.ciphertext == earlier_publications.encrypt_publication(earlier, b"secret").ciphertext
-    )
+    # The state machine of release 0.4 gave this.
+    assert entry.ciphertext.hex() == "1b1144b9b482734a53b2430609916a45203ae1ad1b04175f0edf85fa"
     assert decrypt_publication(entry, b"secret") == Publication(*fields)

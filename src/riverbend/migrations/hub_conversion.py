@@ -11,18 +11,18 @@ from riverbend.migrations import hub_format5, hub_format6, hub_schema
 from riverbend.migrations.format3.hub.commands import Admission as OldAdmission
 from riverbend.migrations.format3.hub.machine import HubState as OldHubState
 from riverbend.migrations.format3.hub_calls import BudgetStatus as OldBudgetStatus
-from riverbend.migrations.format4.closures import DELIVERED
-from riverbend.migrations.format4.documents import get_owner
 from riverbend.migrations.format4.hub import schema as format4_schema
 from riverbend.migrations.format4.hub.machine import HubState
-from riverbend.migrations.format4.hub.recovery.results import reset_answers
-from riverbend.migrations.format4.hub.run import Phase, Run
-from riverbend.migrations.format4.hub.votes import DecisionRecord
-from riverbend.migrations.format4.hub_calls import CopyState
-from riverbend.migrations.format4.items import Item
-from riverbend.migrations.format4.network_records import MembershipDocument
+from riverbend.migrations.format5.closures import DELIVERED
+from riverbend.migrations.format5.documents import get_owner
 from riverbend.migrations.format5.hub import schema as format5_schema
 from riverbend.migrations.format5.hub.machine import HubState as Format5State
+from riverbend.migrations.format5.hub.recovery.results import reset_answers
+from riverbend.migrations.format5.hub.run import Phase, Run
+from riverbend.migrations.format5.hub.votes import DecisionRecord
+from riverbend.migrations.format5.hub_calls import CopyState
+from riverbend.migrations.format5.items import Item
+from riverbend.migrations.format5.network_records import MembershipDocument
 from riverbend.migrations.machine import Migration, OldFormat
 from riverbend.migrations.old_budgets import convert_budget
 from riverbend.migrations.schema import replace_tables
@@ -171,7 +171,9 @@ def _store_interrupted_run(new: HubState, run: Run, may_resume: bool) -> None:
         may_resume=may_resume,
     )
     reset_answers(run)
-    new.store.execute("REPLACE INTO run_records VALUES (?, ?)", (run.sequence, encode(run)))
+    new.store.execute(
+        "REPLACE INTO run_records VALUES (?, ?)", (run.sequence, new.store.encode_value(run))
+    )
 
 
 def _convert_returned_runs(new: HubState, last_sequence: int) -> None:

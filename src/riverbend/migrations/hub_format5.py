@@ -2,8 +2,8 @@
 
 import apsw
 
-from riverbend.migrations.format4.documents import RequestDocument
 from riverbend.migrations.format4.hub.machine import HubState as Format4State
+from riverbend.migrations.format5.documents import RequestDocument
 from riverbend.migrations.format5.hub.machine import HubState
 from riverbend.protocol.encoding import Signed, decode
 

@@ -4,7 +4,7 @@ from msgspec.structs import astuple
 
 from riverbend.migrations.format3 import hub_calls as old_calls
 from riverbend.migrations.format3.charges import convert_amount
-from riverbend.migrations.format4.budgets import BudgetStatus, Policy, PrivacyLoss
+from riverbend.migrations.format5.budgets import BudgetStatus, Policy, PrivacyLoss
 from riverbend.protocol.encoding import decode, encode
 
 

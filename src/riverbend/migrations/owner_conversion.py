@@ -17,15 +17,14 @@ from riverbend.migrations.format3.hub_calls import ReturnedPartial
 from riverbend.migrations.format3.owner import machine as old_machine
 from riverbend.migrations.format3.owner.commands import UpgradeRules
 from riverbend.migrations.format3.owner.publications import WITHDRAWN_SCHEMA_ID
-from riverbend.migrations.format4 import ledger as entries
-from riverbend.migrations.format4.budgets import PrivacyLoss
 from riverbend.migrations.format4.documents import PartialDocument
-from riverbend.migrations.format4.hub_calls import ReturnedRequest
-from riverbend.migrations.format4.owner import schema as format4_schema
 from riverbend.migrations.format4.owner.machine import OwnerState
-from riverbend.migrations.format4.owner.publications import Publication, encrypt_publication
+from riverbend.migrations.format5 import ledger as entries
+from riverbend.migrations.format5.budgets import BudgetTotals, PrivacyLoss
+from riverbend.migrations.format5.hub_calls import ReturnedRequest
 from riverbend.migrations.format5.owner import schema as format5_schema
 from riverbend.migrations.format5.owner.machine import OwnerState as Format5State
+from riverbend.migrations.format5.owner.publications import Publication, encrypt_publication
 from riverbend.migrations.machine import Migration, OldFormat
 from riverbend.migrations.old_budgets import convert_budget
 from riverbend.migrations.schema import replace_tables
@@ -76,7 +75,7 @@ def _convert_tables(old: OldOwnerState, database: apsw.Connection, epoch: int) -
     old.flush()
     publications, reported_position = _list_publications(old), old.reported_position
     database.execute("ALTER TABLE ledger DROP COLUMN is_reported")
-    with replace_tables(database, format4_schema.TABLES, _KEPT_TABLES, _KEPT_SETTINGS):
+    with replace_tables(database, format5_schema.TABLES, _KEPT_TABLES, _KEPT_SETTINGS):
         new = OwnerState()
         new.open(database)
         query = "SELECT request, decided_at FROM old_decided_requests ORDER BY rowid"
@@ -243,7 +242,9 @@ def _restate_totals(old: OldOwnerState, new: OwnerState, recorded_at: int) -> No
             reserved=max(budget.reserved, derived.reserved),
             privacy_loss=PrivacyLoss(*losses),
         )
-        new.ledger.append_entry(entries.TotalsEntry(totals), recorded_at)
+        new.ledger.append_entry(
+            entries.TotalsEntry(decode(encode(totals), BudgetTotals)), recorded_at
+        )
 
 
 def list_upgrade_warnings(state: CurrentOwnerState) -> list[str]:
@@ -259,7 +260,8 @@ def list_upgrade_warnings(state: CurrentOwnerState) -> list[str]:
 
 
 OWNER_MIGRATION: Migration[OldOwnerState | OwnerState | Format5State] = Migration(
-    tables={4: format4_schema.TABLES, 5: format5_schema.TABLES, 6: owner_schema.TABLES},
+    # Format 5 added no table.
+    tables={4: format5_schema.TABLES, 5: format5_schema.TABLES, 6: owner_schema.TABLES},
     old_formats={
         3: OldFormat(OldOwnerState, _convert_tables, _is_ready),
         4: OldFormat(OwnerState, owner_format5.convert_tables),

@@ -25,8 +25,9 @@ class StoreRevocations(Command, frozen=True):
 class _CachedTable(dict[Any, Any]):
     """See Store.open_table."""
 
-    def __init__(self, execute: Callable[..., Any], name: str, value_type: type, is_lazy: bool):
-        self._execute = execute
+    def __init__(self, store: "Store", name: str, value_type: type, is_lazy: bool) -> None:
+        self._execute = execute = store.execute
+        self._encode_value = store.encode_value
         self._value_type = value_type
         self._is_lazy = is_lazy
         columns = execute(f"PRAGMA table_info({name})").fetchall()
@@ -61,19 +62,18 @@ class _CachedTable(dict[Any, Any]):
 
     def flush(self) -> None:
         for key in self._stored.keys() - self.keys():
-            self._execute(f"DELETE {self._row_clauses}", _list_columns(key))
+            self._execute(f"DELETE {self._row_clauses}", self._list_columns(key))
         for key, value in self.items():
             if self._stored.get(key) is not value:
-                self._execute(self._upsert, _list_columns(key) + _list_columns(value))
+                self._execute(self._upsert, self._list_columns(key) + self._list_columns(value))
         if self._is_lazy:
             self.clear()
         self._stored = dict(self)
 
-
-def _list_columns(item: object) -> tuple[object, ...]:
-    if isinstance(item, msgspec.Struct):
-        return (encode(item),)
-    return item if isinstance(item, tuple) else (item,)
+    def _list_columns(self, item: object) -> tuple[object, ...]:
+        if isinstance(item, msgspec.Struct):
+            return (self._encode_value(item),)
+        return item if isinstance(item, tuple) else (item,)
 
 
 class Store:
@@ -86,6 +86,10 @@ class Store:
         encoded = self.fetch_value("SELECT value FROM settings WHERE name = 'revocations'")
         self.revocations = decode(encoded, RevocationList) if encoded else RevocationList()
 
+    def encode_value(self, value: object) -> bytes:
+        """Return the stored form of a struct. That of format 4 has fewer fields."""
+        return encode(value)
+
     def open_table(
         self, name: str, value_type: type[_Value], is_lazy: bool = False
     ) -> dict[Any, _Value]:
@@ -95,7 +99,7 @@ class Store:
         A lazy table has a key of several columns and can only be indexed. Its default is
         value_type().
         """
-        self._tables.append(_CachedTable(self.execute, name, value_type, is_lazy))
+        self._tables.append(_CachedTable(self, name, value_type, is_lazy))
         return self._tables[-1]
 
     def flush_tables(self) -> None:

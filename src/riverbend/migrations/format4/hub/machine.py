@@ -1,61 +1,41 @@
 """The hub's replicated state machine. It reads no clock, and a refusal changes nothing."""
 
-import collections
-from collections.abc import Callable
-from typing import NamedTuple, TypeVar
-
 import apsw
 
-from riverbend.migrations.format4.closures import PENDING
-from riverbend.migrations.format4.documents import RequestDocument, compute_request_id, get_owner
-from riverbend.migrations.format4.hub import commands
-from riverbend.migrations.format4.hub.blobs import BlobTable
 from riverbend.migrations.format4.hub.owners import OwnerTable
-from riverbend.migrations.format4.hub.receipts import ReceiptTable
 from riverbend.migrations.format4.hub.recovery.generations import Generations
 from riverbend.migrations.format4.hub.recovery.results import ResultRecovery
-from riverbend.migrations.format4.hub.requests import RequestTable, RunQuota
-from riverbend.migrations.format4.hub.run import ClockReading, Run
-from riverbend.migrations.format4.hub.runs import RunEntry, RunTable
-from riverbend.migrations.format4.hub.verdicts import VerdictRule
-from riverbend.migrations.format4.hub.votes import DecisionRecord, VoteTable
-from riverbend.migrations.format4.hub_calls import (
+from riverbend.migrations.format4.hub.requests import RequestTable
+from riverbend.migrations.format4.hub.votes import VoteTable
+from riverbend.migrations.format4.store import Store
+from riverbend.migrations.format5.closures import PENDING
+from riverbend.migrations.format5.documents import get_owner
+from riverbend.migrations.format5.hub import commands
+from riverbend.migrations.format5.hub import machine as format5
+from riverbend.migrations.format5.hub.blobs import BlobTable
+from riverbend.migrations.format5.hub.machine import _CACHE_KIBIBYTES, _catch_refusal
+from riverbend.migrations.format5.hub.receipts import ReceiptTable
+from riverbend.migrations.format5.hub.requests import RunQuota
+from riverbend.migrations.format5.hub.run import ClockReading
+from riverbend.migrations.format5.hub.runs import RunEntry, RunTable
+from riverbend.migrations.format5.hub.verdicts import VerdictRule
+from riverbend.migrations.format5.hub.votes import DecisionRecord
+from riverbend.migrations.format5.hub_calls import (
     STALE_MEMBERSHIP_MESSAGE,
     Outcome,
-    OwnerLoad,
     Report,
     Session,
 )
-from riverbend.migrations.format4.identity import RevocationList
-from riverbend.migrations.format4.items import Extent, Item
-from riverbend.migrations.format4.network_records import MembershipDocument
-from riverbend.migrations.format4.store import Store, StoreRevocations
+from riverbend.migrations.format5.items import Item
+from riverbend.migrations.format5.network_records import MembershipDocument
+from riverbend.migrations.format5.store import StoreRevocations
 from riverbend.protocol.encoding import decode, decode_union
 from riverbend.system.errors import (
     ConflictError,
-    InvalidRequestError,
     OverloadedError,
     PermissionDeniedError,
-    RiverbendError,
     UnavailableError,
 )
-
-_CACHE_KIBIBYTES = 64 * 1024
-Result = TypeVar("Result")
-
-
-class BatchResult(NamedTuple):
-    """The results of an ApplyBatch, parallel to its admissions and to its groups of reports."""
-
-    admissions: list[RunEntry | RiverbendError]
-    report_groups: list[list[list[Outcome] | RiverbendError] | RiverbendError]
-
-
-def _catch_refusal(function: Callable[..., Result], *arguments: object) -> Result | RiverbendError:
-    try:
-        return function(*arguments)
-    except RiverbendError as error:
-        return error.with_traceback(None)
 
 
 def _list_decision_records(owner: str, report: Report) -> list[DecisionRecord]:
@@ -65,25 +45,11 @@ def _list_decision_records(owner: str, report: Report) -> list[DecisionRecord]:
     return [record for record in records if get_owner(record.dataset) == owner]
 
 
-class HubState:
-    """Request outcomes, runs, and what each owner has reported."""
+class HubState(format5.HubState):
+    """The methods that format 5 changed."""
 
-    store: Store
-
-    def __init__(self) -> None:
-        # Called when an attempt at a run enters a phase.
-        self.on_run_change: Callable[[Run], None] = lambda _: None
-        # Called with the id of a request that may have changed.
-        self.on_request_change: Callable[[str], None] = lambda _: None
-        # Called with an owner whose session, or anything but the runs that it pulls, has changed.
-        self.on_owner_change: Callable[[str], None] = lambda _: None
-        self.on_epoch: Callable[[], None] = lambda: None
-        self.on_deadlines: Callable[[commands.ShareDeadlines], None] = lambda _: None
-        # The runs that each owner has answered since this process started. It decides nothing here.
-        self.answer_counts: collections.Counter[str] = collections.Counter()
-        # The same holds for each owner's last Report.load.
-        self.owner_loads: dict[str, OwnerLoad] = collections.defaultdict(OwnerLoad)
-        self.on_report: Callable[[str], None] = lambda _: None
+    requests: RequestTable
+    results: ResultRecovery
 
     def open(self, database: apsw.Connection) -> None:
         """Attach to a database with the tables of schema.py."""
@@ -105,10 +71,6 @@ class HubState:
             store, self.owners, self.votes, self.verdicts, self.results, notify_owner
         )
 
-    def observe_membership(self, index: int) -> None:
-        """Accept only the blobs whose copies were counted under the membership at index."""
-        self.blobs.membership_index = index
-
     def begin_epoch(self, is_history_lost: bool = False) -> None:
         """Distrust the log: a majority of the disks may have returned to a backup.
 
@@ -118,21 +80,6 @@ class HubState:
         self.generations.end_generation(is_history_lost)
         self._save_changes()
         self.on_epoch()
-
-    def apply(self, index: int, command: bytes) -> object:
-        """Apply one command. A refusal is returned as a RiverbendError."""
-        result = _catch_refusal(self._apply_command, index, command)
-        self._save_changes()
-        return result
-
-    def _save_changes(self) -> None:
-        self.runs.save_changes()
-        self.receipts.save_changes()
-
-    def flush(self) -> None:
-        """Write what is kept only in memory until a checkpoint."""
-        self.owners.save_changes()
-        self.store.flush_tables()
 
     def _apply_command(self, index: int, encoded_command: bytes) -> object:
         command = decode_union(encoded_command, commands.HubCommand)
@@ -185,25 +132,10 @@ class HubState:
             case commands.ReopenRun():
                 if error := self.generations.find_access_error():
                     raise error
-                self.results.resume_run(command, self.generations.current)
+                self.results.reopen_run(command, self.generations.current)
             case commands.DropBlob():
                 return self._drop_blob(command.blob_id, command.offset, command.end_offset)
         return None
-
-    def _apply_batch(self, batch: commands.ApplyBatch) -> BatchResult:
-        self.blobs.count_batch(batch.store, batch.number)
-        for run_id in batch.expired_run_ids:
-            self.verdicts.expire_run(run_id)
-        quotas: dict[str, RunQuota] = {}
-        error = self.generations.find_access_error() if batch.admissions else None
-        admissions = [
-            error or _catch_refusal(self._admit_run, item, quotas, batch.clock)
-            for item in batch.admissions
-        ]
-        for quota in quotas.values():
-            self.requests.save_quota(quota)
-        groups = [_catch_refusal(self._apply_report_group, item) for item in batch.report_groups]
-        return BatchResult(admissions, groups)
 
     def _admit_run(
         self, admission: commands.Admission, quotas: dict[str, RunQuota], clock: ClockReading
@@ -220,29 +152,13 @@ class HubState:
             quotas[request_id] = self.requests.load_quota(request_id)
         quota = quotas[request_id]
         is_pending = quota.state == "pending"
-        error = generations.find_outcome_error(request_id) if is_pending else None
-        if error := error or generations.find_key_error(admission):
+        outcome_error = generations.find_outcome_error(request_id) if is_pending else None
+        if error := outcome_error or generations.find_key_error(admission):
             raise error
         if admission.attempt_id:
             self.requests.check_attempt(admission.attempt_id, quota.state)
         run = self.verdicts.open_run(admission, quota, generations.current, clock)
         return RunEntry(run.researcher, admission.fingerprint, [], run)
-
-    def _add_request(self, command: commands.AddRequest) -> None:
-        request_id = compute_request_id(command.request.payload)
-        request = decode(command.request.payload, RequestDocument)
-        approvals = list(map(DecisionRecord.from_endorsement, command.endorsements))
-        if not self.requests.find_state(request_id):
-            if not command.is_returned and (name := self.requests.find_unknown_dataset(request)):
-                error = self.generations.find_omission_error([get_owner(name)])
-                raise error or InvalidRequestError(f"unknown dataset {name!r}")
-            if command.is_returned:
-                self.generations.expect_owners(map(get_owner, request.draft.datasets))
-            self.requests.add_request(command.request, request, command.submitted_at)
-            # The votes on a request that the hub has lost can arrive before it.
-            self.votes.update_decisions(request_id, request.draft.datasets)
-        if approvals:
-            self.votes.adopt_integration(request_id, approvals)
 
     def _withdraw_request(self, request_id: str) -> None:
         # A veto would outrank a rejection that the hub has shown and lost.
@@ -274,28 +190,6 @@ class HubState:
         if command.admin and self.store.revocations.is_revoked(command.admin):
             raise PermissionDeniedError(f"the certificate of {command.admin.name} is revoked")
         self.generations.merge_membership(command.membership, command.admin)
-
-    def _store_revocations(self, revocations: RevocationList) -> None:
-        previous_number = self.store.revocations.number
-        self.store.store_revocations(StoreRevocations(revocations))
-        if self.store.revocations.number != previous_number:
-            self.owners.advance_records_version()
-
-    def _apply_report_group(self, encoded_group: bytes) -> list[list[Outcome] | RiverbendError]:
-        group = decode(encoded_group, commands.ReportGroup)
-        items = [item for report in group.reports for item in report.list_items()]
-        extents = [item for item in items if isinstance(item, Extent)]
-        if group.blob:
-            self.blobs.check_quorum(group.blob)
-            self.blobs.check_offset(group.blob)
-            self.blobs.add_blob(group.blob, len(extents))
-        adopted_items: list[Item | None] = []
-        results = [
-            _catch_refusal(self._apply_report, report, adopted_items) for report in group.reports
-        ]
-        if sum(isinstance(item, Extent) for item in adopted_items) < len(extents):
-            self.blobs.erase_items(set(extents).difference(adopted_items))
-        return results
 
     def _apply_report(
         self,
@@ -362,23 +256,3 @@ class HubState:
             self.owners.add_origins(owner, [report.ledger_origin])
             self.votes.recount_votes(owner)
             self.on_owner_change(owner)
-
-    def _commit_archive(self, command: commands.CommitArchive) -> None:
-        self.blobs.check_quorum(command.blob)
-        if command.generation != self.blobs.generation:
-            raise ConflictError("the state has changed since the archive was planned")
-        self.blobs.advance_generation()
-        self.blobs.add_blob(command.blob, len(command.runs) + len(command.receipt_pages))
-        self.runs.archive_runs(command.runs)
-        self.receipts.archive_receipts(command.last_receipt_sequence, command.receipt_pages)
-        self.blobs.release_references(dict(command.released_counts))
-
-    def _drop_blob(self, blob_id: int, offset: int, end_offset: int) -> bool:
-        """Return whether the range was still referenced."""
-        if not self.blobs.erase_range(blob_id, offset, end_offset):
-            return False
-        self.blobs.advance_generation()
-        self.results.lose_blob(blob_id, offset, end_offset)
-        for owner in self.receipts.truncate_receipts(blob_id, offset, end_offset):
-            self.generations.lose_copy(owner)
-        return True

@@ -1,79 +1,15 @@
 """The hospitals of the network, with their sessions, memberships and datasets."""
 
-import zlib
-
-import msgspec
-
-from riverbend.migrations.format4.catalogs import CatalogDocument
-from riverbend.migrations.format4.documents import get_owner
-from riverbend.migrations.format4.hub_calls import CopyState
-from riverbend.migrations.format4.identity import Identity
-from riverbend.migrations.format4.network_records import MembershipDocument, NetworkRecords
-from riverbend.migrations.format4.store import Store
+from riverbend.migrations.format5.catalogs import CatalogDocument
+from riverbend.migrations.format5.hub import owners as format5
+from riverbend.migrations.format5.hub.owners import OwnerRecord
+from riverbend.migrations.format5.hub_calls import CopyState
+from riverbend.migrations.format5.network_records import NetworkRecords
 from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.system.errors import ConflictError
 
 
-class OwnerRecord(msgspec.Struct, array_like=True):
-    """An owner's latest session, and the state of the hub's copy of its ledger."""
-
-    copy_state: CopyState = "new"
-    # Every Report.ledger_origin that it has had, sorted.
-    origins: list[bytes] = []
-    session: int = 0
-    nonce: bytes = b""
-    is_open: bool = False
-    # The number of the session's last report.
-    report_number: int = 0
-    # The node that opened the session.
-    leader: Identity | None = None
-    # Whether it has returned its NetworkRecords in this generation, and the version that it has
-    # stored since.
-    has_returned_records: bool = False
-    records_version: int = 0
-    # As in ExchangeNetworkRecords, until no member is left that could show a loss.
-    assumes_no_loss: bool = False
-    # Whether it has stayed removed since it was last synced, and so can have answered no lost run.
-    is_removed_since_sync: bool = False
-    # Empty unless one of its removals is provisional. Then it has every competing
-    # MembershipDocument, each with its admin if it is provisional.
-    membership_candidates: list[tuple[Signed, Identity | None]] = []
-    # The last Report.loss_position.
-    loss_position: int = 0
-    # The ledger_origin and lost_origins of the last Report with is_complete.
-    acknowledged_origins: list[bytes] = []
-
-
-def rank_membership(membership: MembershipDocument) -> tuple[int, bool]:
-    """Return the key by which the highest membership of a hospital wins, in any order."""
-    return membership.number, membership.is_removed
-
-
-class OwnerTable:
-    """records has every hospital that the hub has heard of. Only save_changes stores those."""
-
-    def __init__(self, store: Store) -> None:
-        self._store = store
-        rows = store.execute("SELECT name, record FROM owners")
-        self.records = {name: decode(record, OwnerRecord) for name, record in rows}
-        self.removed_names = {name for (name,) in store.execute("SELECT name FROM removed_owners")}
-        # The owners that may have records which the hub lacks.
-        self.unsynced_names = {
-            name for name, item in self.records.items() if item.copy_state in ("rebooted", "lost")
-        }
-        self.unsaved_names: set[str] = set()
-        self._unsaved_budgets: dict[str, object] = {}
-        self._network_records: NetworkRecords | None = None
-
-    def is_synced(self, owner: str) -> bool:
-        """Return whether the hub's copy of owner's ledger is confirmed in this generation."""
-        record = self.records.get(owner)
-        return record is not None and record.copy_state == "confirmed"
-
-    def list_members(self) -> list[str]:
-        """Return the hospitals that have joined the network and are not removed."""
-        names = self.records.keys() - self.removed_names
-        return sorted(name for name in names if self.records[name].copy_state != "new")
+class OwnerTable(format5.OwnerTable):
+    """The methods that format 5 changed."""
 
     def set_copy_state(self, owner: str, copy_state: CopyState) -> None:
         """Set the state of the hub's copy of a ledger, which puts owner on the roster."""
@@ -88,83 +24,7 @@ class OwnerTable:
         else:
             self.unsynced_names.add(owner)
 
-    def add_origins(self, owner: str, origins: list[bytes]) -> None:
-        """Add origins to the roster's entry of owner."""
-        record = self.records[owner]
-        if new_origins := set(origins) - {b"", *record.origins}:
-            record.origins = sorted(new_origins.union(record.origins))
-            self.unsaved_names.add(owner)
-            self.advance_records_version()
-
-    # Sessions
-
-    def get_session(self, owner: str, session: int) -> OwnerRecord:
-        """Return the record of owner, or raise ConflictError unless session is its open one."""
-        record = self.records.get(owner)
-        if record is None or record.session != session or not record.is_open:
-            raise ConflictError(f"the hub has lost or ended session {session} of {owner}")
-        return record
-
-    def open_session(self, leader: Identity, nonce: bytes, index: int) -> OwnerRecord:
-        """Start the session with nonce of leader's hospital, which ends all earlier ones."""
-        record = self.records.setdefault(leader.group, OwnerRecord())
-        if record.nonce != nonce or not record.is_open:
-            # A restored log uses its indexes again, and a repeated call its nonce.
-            salt = zlib.crc32(encode((nonce, self._store.get_setting("generation"))))
-            record.session = (salt >> 11 << 40) + index
-            record.nonce, record.report_number = nonce, 0
-            record.leader, record.is_open = leader, True
-            self.unsaved_names.add(leader.group)
-        return record
-
-    def end_session(self, owner: str) -> None:
-        """Refuse the pulls and reports of owner until it opens another session."""
-        self.records[owner].is_open = False
-        self.unsaved_names.add(owner)
-
-    # Network records
-
-    def draw_membership_number(self, unix_milliseconds: int) -> int:
-        """Return the number of a new change. The clock orders it after those of a lost history."""
-        number = min(
-            max(self._store.get_setting("last_change_number") + 1, unix_milliseconds), 2**62
-        )
-        self._store.set_setting("last_change_number", number)
-        return number
-
-    def find_membership(self, owner: str) -> Signed | None:
-        """Return the MembershipDocument in force for owner, if it has one."""
-        encoded = self._store.fetch_value("SELECT document FROM memberships WHERE owner = ?", owner)
-        return decode(encoded, Signed) if encoded else None
-
-    def delete_membership(self, owner: str) -> None:
-        """Treat owner as if it had never been removed or admitted."""
-        self._store.execute("DELETE FROM memberships WHERE owner = ?", (owner,))
-        self._store.execute("DELETE FROM removed_owners WHERE name = ?", (owner,))
-        self.removed_names.discard(owner)
-        self.advance_records_version()
-
-    def merge_membership(self, signed: Signed) -> MembershipDocument:
-        """Put a MembershipDocument in force unless a higher one is, and return the one in force."""
-        membership = decode(signed.payload, MembershipDocument)
-        owner, execute = membership.owner, self._store.execute
-        if in_force := self.find_membership(owner):
-            previous = decode(in_force.payload, MembershipDocument)
-            if rank_membership(previous) >= rank_membership(membership):
-                return previous
-        execute("INSERT OR REPLACE INTO memberships VALUES (?, ?)", (owner, encode(signed)))
-        if membership.is_removed:
-            self.removed_names.add(owner)
-            execute("INSERT OR IGNORE INTO removed_owners VALUES (?)", (owner,))
-        else:
-            self.removed_names.discard(owner)
-            execute("DELETE FROM removed_owners WHERE name = ?", (owner,))
-        if membership.number > self._store.get_setting("last_change_number"):
-            self._store.set_setting("last_change_number", membership.number)
-        self.advance_records_version()
-        return membership
-
-    def merge_catalog(self, signed: Signed, signer: str) -> None:
+    def merge_catalog(self, signed: Signed, signer: str, uncertain_ids: object = None) -> None:
         """Store a CatalogDocument unless signer has a later one. Its request may return later."""
         catalog = decode(signed.payload, CatalogDocument)
         query = "SELECT document FROM catalogs WHERE request_id = ? AND signer = ?"
@@ -175,11 +35,6 @@ class OwnerTable:
         row = (catalog.request_id, signer, encode(signed))
         self._store.execute("INSERT OR REPLACE INTO catalogs VALUES (?, ?, ?)", row)
         self.advance_records_version()
-
-    def advance_records_version(self) -> None:
-        """Note that the revocation list, a membership, the roster or a catalog has changed."""
-        self._store.set_setting("records_version", self._store.get_setting("records_version") + 1)
-        self._network_records = None
 
     def get_network_records(self) -> NetworkRecords:
         """Return what every hospital stores for the hub."""
@@ -195,34 +50,3 @@ class OwnerTable:
                 catalogs=[decode(document, Signed) for (document,) in self._store.execute(query)],
             )
         return self._network_records
-
-    # Datasets
-
-    def set_schema(self, dataset: str, schema: object) -> None:
-        """Store the Schema of a dataset."""
-        row = (dataset, get_owner(dataset), encode(schema))
-        query = "INSERT INTO datasets VALUES (?1, ?2, ?3, '') ON CONFLICT DO UPDATE SET schema = ?3"
-        self._store.execute(query, row)
-
-    def set_publication_id(self, owner: str, dataset: str, publication_id: str) -> None:
-        """Store the current publication of dataset, if that is owner's own and has a schema."""
-        query = "UPDATE datasets SET publication_id = ? WHERE name = ? AND owner = ?"
-        self._store.execute(query, (publication_id, dataset, owner))
-
-    def set_budget(self, owner: str, dataset: str, budget: object) -> None:
-        """Store the BudgetStatus that owner reports, if dataset is its own."""
-        if get_owner(dataset) == owner:
-            self._unsaved_budgets[dataset] = budget
-
-    def save_changes(self) -> None:
-        """Write the changed records and budgets."""
-        if self.unsaved_names:
-            rows = [(name, encode(self.records[name])) for name in sorted(self.unsaved_names)]
-            self._store.execute_many("INSERT OR REPLACE INTO owners VALUES (?, ?)", rows)
-            self.unsaved_names.clear()
-        if self._unsaved_budgets:
-            self._store.execute_many(
-                "INSERT INTO budgets VALUES (?1, ?2) ON CONFLICT DO UPDATE SET budget = ?2",
-                [(dataset, encode(budget)) for dataset, budget in self._unsaved_budgets.items()],
-            )
-            self._unsaved_budgets.clear()

@@ -1,69 +1,13 @@
 """The stored requests, and their quotas of runs. votes.py decides their outcomes."""
 
-from dataclasses import dataclass
-
-from riverbend.migrations.format4.documents import RequestDocument, compute_request_id, get_owner
-from riverbend.migrations.format4.hub_calls import MAX_RUNS_MESSAGE, RequestState
-from riverbend.migrations.format4.store import Store
+from riverbend.migrations.format5.documents import RequestDocument, compute_request_id, get_owner
+from riverbend.migrations.format5.hub import requests as format5
 from riverbend.protocol.encoding import Signed, encode
-from riverbend.system.errors import ConflictError, NotFoundError
+from riverbend.system.errors import ConflictError
 
 
-@dataclass(slots=True)
-class RunQuota:
-    """What the admission of runs needs to know of one request."""
-
-    sequence: int
-    state: RequestState
-    run_count: int
-    max_runs: int
-    revoked_owners: set[str]
-    # By sequence and researcher. It is None unless max_runs counts per researcher.
-    library_run_counts: dict[tuple[int, str], int] | None
-
-    def get_run_count(self, researcher: str) -> int:
-        """Return the number of runs that count against max_runs for researcher."""
-        counts = self.library_run_counts
-        return self.run_count if counts is None else counts[self.sequence, researcher]
-
-    def add_run(self, researcher: str) -> None:
-        """Count a run, even past max_runs."""
-        self.run_count += 1
-        if self.library_run_counts is not None:
-            self.library_run_counts[self.sequence, researcher] += 1
-
-    def count_run(self, researcher: str, is_counted: bool) -> None:
-        """Count a new run against max_runs if is_counted, or raise ConflictError."""
-        if self.state != "integrated":
-            raise ConflictError(
-                f"the request is {self.state}, and only an integrated request can run"
-            )
-        if not is_counted:
-            return
-        if self.get_run_count(researcher) >= self.max_runs:
-            scope = "" if self.library_run_counts is None else f", for {researcher}"
-            raise ConflictError(f"{MAX_RUNS_MESSAGE}, {self.max_runs}{scope}")
-        self.add_run(researcher)
-
-
-class RequestTable:
-    """Runs depend on their request only through its RunQuota."""
-
-    def __init__(self, store: Store) -> None:
-        self._store = store
-        self._execute = store.execute
-        self.library_run_counts = store.open_table("library_run_counts", int, is_lazy=True)
-
-    def find_state(self, request_id: str) -> RequestState | None:
-        """Return the state of a request without any tentative outcome, or None if it is unknown."""
-        row = self._execute("SELECT state FROM requests WHERE id = ?", (request_id,)).fetchone()
-        return row[0] if row else None
-
-    def find_unknown_dataset(self, request: RequestDocument) -> str | None:
-        """Return a dataset of request that no member of the network has reported."""
-        query = "SELECT 1 FROM datasets WHERE name = ? AND owner NOT IN removed_owners"
-        names = request.draft.datasets
-        return next((name for name in names if not self._store.fetch_value(query, name)), None)
+class RequestTable(format5.RequestTable):
+    """The methods that format 5 changed."""
 
     def add_request(self, signed: Signed, request: RequestDocument, submitted_at: int) -> None:
         """Store a new request as pending. request is the payload of signed."""
@@ -93,23 +37,3 @@ class RequestTable:
             self._execute("INSERT OR IGNORE INTO refused_attempts VALUES (?)", (attempt_id,))
         elif self._execute(query, (attempt_id,)).fetchone():
             raise ConflictError("the request was pending, and only an integrated request can run")
-
-    def load_quota(self, request_id: str) -> RunQuota:
-        """Return the quota of a request. save_quota stores the runs that it has counted."""
-        query = "SELECT sequence, state, run_count, max_runs, is_library FROM requests WHERE id = ?"
-        row = self._execute(query, (request_id,)).fetchone()
-        if row is None:
-            raise NotFoundError(f"no request has the id {request_id!r}")
-        sequence, state, run_count, max_runs, is_library = row
-        rows = self._execute(
-            "SELECT owner FROM decisions INDEXED BY revoked_decisions"
-            " WHERE request = ? AND state = 'revoked'",
-            (sequence,),
-        )
-        counts = self.library_run_counts if is_library else None
-        return RunQuota(sequence, state, run_count, max_runs, {owner for (owner,) in rows}, counts)
-
-    def save_quota(self, quota: RunQuota) -> None:
-        """Store the run count of a request."""
-        query = "UPDATE requests SET run_count = ? WHERE sequence = ?"
-        self._execute(query, (quota.run_count, quota.sequence))

@@ -1,148 +1,13 @@
-"""The outcomes of requests, which follow from the hospitals' ledgers and not from their order.
+"""The outcomes of requests, which follow from the hospitals' ledgers and not from their order."""
 
-A dataset's first decision is its vote, and never changes. A request is integrated if every vote
-approves it, and can never be once a vote is against it. So any hub that reads the ledgers finds
-the same side. A withdrawal, or a rejection after the same dataset's approval, is no vote: it is a
-cancellation, which asks the undecided hospitals for a veto.
-
-An outcome is tentative until a second command of its generation confirms it, because a disk image
-can hold a vote that was never committed.
-"""
-
-from collections.abc import Callable, Collection, Mapping
-from typing import Literal, NamedTuple
-
-from riverbend.migrations.format4.documents import DecisionDocument, EndorsementDocument, get_owner
-from riverbend.migrations.format4.hub.owners import OwnerTable
-from riverbend.migrations.format4.hub_calls import Cancellation, CancellationCause
-from riverbend.migrations.format4.store import Store
-from riverbend.protocol.encoding import Signed, decode, encode
+from riverbend.migrations.format5.documents import get_owner
+from riverbend.migrations.format5.hub import votes as format5
+from riverbend.migrations.format5.hub.votes import DecisionRecord, derive_outcome, derive_vote
+from riverbend.migrations.format5.hub_calls import CancellationCause
 
 
-class DecisionRecord(NamedTuple):
-    """A record of a ledger. A "block" is a rejection or revocation."""
-
-    request_id: str
-    dataset: str
-    kind: Literal["approval", "block", "veto"]
-    position: int
-    data_owner: str
-    # For a veto, its CancellationCause.
-    reason: str
-    # Of an approval: the encoded, signed EndorsementDocument.
-    endorsement: bytes | None = None
-
-    @classmethod
-    def from_endorsement(cls, signed: Signed) -> "DecisionRecord":
-        """Return the record of an endorsed decision."""
-        endorsement = decode(signed.payload, EndorsementDocument)
-        decision = decode(endorsement.decision.payload, DecisionDocument)
-        is_approval = decision.kind == "approve"
-        return cls(
-            decision.request_id,
-            decision.dataset,
-            "approval" if is_approval else "block",
-            endorsement.position,
-            endorsement.data_owner,
-            decision.reason,
-            encode(signed) if is_approval else None,
-        )
-
-    @classmethod
-    def from_veto(cls, position: int, veto: Cancellation) -> "DecisionRecord":
-        """Return the record of a veto."""
-        return cls(veto.request_id, veto.dataset, "veto", position, "", veto.cause)
-
-
-def derive_vote(records: Mapping[str, DecisionRecord]) -> str | None:
-    """Return the vote of one dataset's first record of each kind, in the order of its ledger."""
-    # A migrated ledger can have a veto after its approval, for a request that had ended.
-    if "veto" in records:
-        return records["veto"].reason
-    return {"approval": "approved", "block": "rejected"}.get(next(iter(records), ""))
-
-
-def derive_outcome(votes: Collection[str | None]) -> str | None:
-    """Return the outcome of a request with votes, among which None is one that is not known."""
-    # A withdrawal is vetoed only if it found the request pending, while a rejection can be later.
-    for outcome in ("withdrawn", "rejected"):
-        if outcome in votes:
-            return outcome
-    return "integrated" if set(votes) == {"approved"} else None
-
-
-class VoteTable:
-    """The callbacks get a request that may have changed, and an owner whose pull would."""
-
-    def __init__(
-        self,
-        store: Store,
-        owners: OwnerTable,
-        on_request_change: Callable[[str], None],
-        on_owner_change: Callable[[str], None],
-    ) -> None:
-        self._store = store
-        self._execute = store.execute
-        self._owners = owners
-        self._on_request_change = on_request_change
-        self._on_owner_change = on_owner_change
-        # By request id.
-        self.tentative_outcomes: dict[str, str] = store.open_table("tentative_outcomes", str)
-
-    def get_votes(self, request_id: str) -> dict[str, str | None]:
-        """Return the stored vote of each of a request's owners."""
-        query = "SELECT owner, vote FROM requests JOIN decisions ON request = sequence WHERE id = ?"
-        return dict(self._execute(query, (request_id,)))
-
-    def add_record(self, record: DecisionRecord) -> None:
-        """Store a dataset's first record of its kind, also if the request is unknown."""
-        self._insert_record(record)
-        self.update_decisions(record.request_id, [record.dataset])
-
-    def add_renewal(self, approval: DecisionRecord) -> None:
-        """Store the position of an approval that follows a LossEntry in its owner's own report.
-
-        The first approval cannot show that: it may have its position from a lost history.
-        """
-        self._execute(
-            "INSERT OR REPLACE INTO decision_records VALUES (?, ?, ?, 'renewal', ?, '', '', NULL)",
-            (get_owner(approval.dataset), approval.request_id, approval.dataset, approval.position),
-        )
-
-    def _insert_record(self, record: DecisionRecord) -> bool:
-        query = "INSERT OR IGNORE INTO decision_records VALUES (?, ?, ?, ?, ?, ?, ?, ?) RETURNING 1"
-        return bool(self._execute(query, (get_owner(record.dataset), *record)).fetchall())
-
-    def adopt_integration(self, request_id: str, approvals: list[DecisionRecord]) -> None:
-        """Integrate a request by every dataset's approval, which only a confirmation hands out."""
-        self.set_outcome(request_id, "integrated")
-        datasets = [record.dataset for record in approvals if self._insert_record(record)]
-        self.update_decisions(request_id, datasets)
-
-    def has_record(self, request_id: str, owner: str) -> bool:
-        """Return whether owner has reported a decision or veto of the request."""
-        query = "SELECT 1 FROM decision_records WHERE request_id = ? AND +owner = ?"
-        return bool(self._store.fetch_value(query, request_id, owner))
-
-    def delete_records(self, owner: str, first_position: int) -> None:
-        """Forget the records from first_position on, which owner's ledger replaces."""
-        for request_id, dataset in self._execute(
-            "DELETE FROM decision_records WHERE owner = ? AND position >= max(?, 1)"
-            " AND NOT (kind = 'approval' AND EXISTS"
-            " (SELECT 1 FROM requests WHERE id = request_id AND state = 'integrated'))"
-            " RETURNING request_id, dataset",
-            (owner, first_position),
-        ).fetchall():
-            self.update_decisions(request_id, [dataset])
-
-    def update_decisions(self, request_id: str, datasets: Collection[str]) -> None:
-        """Derive the decisions and votes of datasets from their records, and count the votes."""
-        query = "SELECT sequence, state FROM requests WHERE id = ?"
-        if row := self._execute(query, (request_id,)).fetchone():
-            for dataset in datasets:
-                self._update_decision(request_id, dataset, *row)
-            self._count_votes(request_id)
-            self._on_request_change(request_id)
+class VoteTable(format5.VoteTable):
+    """The methods that format 5 changed."""
 
     def _update_decision(
         self, request_id: str, dataset: str, sequence: int, request_state: str
@@ -179,10 +44,6 @@ class VoteTable:
         ):
             self._notify_owners(request_id)
 
-    def _notify_owners(self, request_id: str) -> None:
-        for owner in self.get_votes(request_id):
-            self._on_owner_change(owner)
-
     def is_vote_counted(self, owner: str) -> bool:
         """Return False while owner's own ledger may replace the hub's copy of its votes."""
         return self._owners.is_synced(owner)
@@ -217,21 +78,6 @@ class VoteTable:
             return
         if outcome:
             self.tentative_outcomes.setdefault(request_id, outcome)
-
-    def recount_votes(self, owner: str) -> None:
-        """Count the votes of every pending request that names owner."""
-        for (request_id,) in self._execute(
-            "SELECT id FROM requests INDEXED BY pending_requests"
-            " CROSS JOIN decisions ON request = sequence"
-            " WHERE requests.state = 'pending' AND owner = ?",
-            (owner,),
-        ).fetchall():
-            self._count_votes(request_id)
-
-    def confirm_outcome(self, request_id: str) -> None:
-        """Make the tentative outcome of a request final, if it has one."""
-        if outcome := self.tentative_outcomes.get(request_id):
-            self.set_outcome(request_id, outcome)
 
     def set_outcome(self, request_id: str, outcome: str) -> None:
         """Make outcome the state of a request, unless it has one already."""

@@ -1,110 +1,19 @@
-"""The bookkeeping of debits. release.py decides when each operation applies.
-
-A sender is a random id of one replica process. While a debit names one, no other process may send
-its envelope, so that process alone can tell whether the envelope has left. An early debit has no
-sender until it has a partial.
-"""
+"""The bookkeeping of debits. release.py decides when each operation applies."""
 
 import json
-from dataclasses import dataclass
-from typing import Literal, NamedTuple
 
-from msgspec.structs import replace
-
-from riverbend.migrations.format4.ledger import (
+from riverbend.migrations.format5.ledger import (
     CommitmentEntry,
     DebitEntry,
     LedgerRecord,
     VerdictEntry,
 )
-from riverbend.migrations.format4.owner.budgets import Budgets
-from riverbend.migrations.format4.owner.governance import Governance
-from riverbend.migrations.format4.owner.ledger import Ledger
-from riverbend.migrations.format4.owner.run_records import RunRecords
-from riverbend.migrations.format4.store import Store
-from riverbend.protocol.encoding import decode
-
-State = Literal["held", "settled", "reserved", "refunded"]
-Event = Literal["accepted", "not_accepted", "excluded", "never_sent"]
-
-# Any other event leaves the state as it is. No event charges a debit on a guess.
-TRANSITIONS: dict[tuple[State, Event], State] = {
-    # The hub has committed the partial, or a closure lists it.
-    ("held", "accepted"): "settled",
-    ("reserved", "accepted"): "settled",
-    # The hub refused the claim or has no verdict. It may still have the envelope.
-    ("held", "not_accepted"): "reserved",
-    # A closure omits the partial. If it was accepted, the hub has lost that acceptance.
-    ("held", "excluded"): "reserved",
-    ("settled", "excluded"): "reserved",
-    # The only process that could send the envelope never did, so nothing was disclosed.
-    ("reserved", "never_sent"): "refunded",
-}
+from riverbend.migrations.format5.owner import debits as format5
+from riverbend.migrations.format5.owner.debits import _MULTIPLES, Debit, State
 
 
-class _Multiples(NamedTuple):
-    spent: int = 0
-    held: int = 0
-    reserved: int = 0
-
-
-# The totals of its budget that a debit counts in. Only a refund frees any of the budget.
-_MULTIPLES: dict[State, _Multiples] = {
-    "held": _Multiples(spent=1, held=1),
-    "settled": _Multiples(spent=1),
-    "reserved": _Multiples(reserved=1),
-    "refunded": _Multiples(),
-}
-ANY_SENDER, NO_SENDER = b"", b"none"
-
-
-@dataclass(slots=True)
-class Debit:
-    """partial and question are empty if a restore has lost them, and outside the outbox."""
-
-    position: int
-    held_at: int
-    # With the commitment of its CommitmentEntry, if it has one.
-    entry: DebitEntry
-    state: State
-    partial: bytes = b""
-    sender: bytes = ANY_SENDER
-    question: bytes = b""
-    # Whether a later debit has taken over its draw and its charge.
-    is_transferred: bool = False
-    # That of its CommitmentEntry, or 0.
-    commitment_position: int = 0
-
-
-def _decode_debit(
-    encoded: bytes, state: State, is_transferred: int, commitment: bytes, commitment_position: int
-) -> Debit:
-    record = decode(encoded, LedgerRecord)
-    assert isinstance(record.entry, DebitEntry)
-    entry = replace(record.entry, commitment=commitment)
-    debit = Debit(record.position, record.recorded_at, entry, state)
-    debit.is_transferred, debit.commitment_position = bool(is_transferred), commitment_position
-    return debit
-
-
-class Debits:
-    """Every debit ever made. A run id is never forgotten, so no run is noised twice."""
-
-    def __init__(
-        self, store: Store, ledger: Ledger, governance: Governance, budgets: Budgets
-    ) -> None:
-        self._store = store
-        self._ledger = ledger
-        self._governance = governance
-        self._budgets = budgets
-        self.run_records = RunRecords(store)
-        # The sender of each reserved debit whose envelope may never have left, by position.
-        self.refused_senders: dict[int, bytes] = store.open_table("refused_envelopes", bytes)
-        # The debits that await the hub's verdict, by position. Every held debit does.
-        self.outbox: dict[int, Debit] = {}
-        self.outbox_by_run_id: dict[str, Debit] = {}
-        for position, sender in store.execute("SELECT * FROM outbox ORDER BY 1").fetchall():
-            self.add_to_outbox(self.read_debit(position)).sender = sender
+class Debits(format5.Debits):
+    """The methods that format 5 changed."""
 
     def apply_record(self, record: LedgerRecord) -> None:
         """Apply record, if it concerns debits."""
@@ -123,7 +32,7 @@ class Debits:
                     self.run_records.erase_question(source_id)
                     # In a history that repeats the debit, that run id may have another value.
                     if not record.is_recovered:
-                        self._transfer_charge(source_id)
+                        self._transfer_charge(source_id, debit)
             case CommitmentEntry():
                 self._set_commitment(entry, record.position)
             case VerdictEntry():
@@ -133,15 +42,7 @@ class Debits:
                 for run_id in entry.refunded:
                     self.run_records.erase_values(run_id)
 
-    def _set_commitment(self, entry: CommitmentEntry, position: int) -> None:
-        debit = self.find_debit(entry.run_id)
-        assert debit and not debit.entry.commitment, f"run {entry.run_id} has no early debit"
-        debit.entry = replace(debit.entry, commitment=entry.commitment)
-        debit.commitment_position = position
-        query = "UPDATE debits SET commitment = ?, commitment_position = ? WHERE position = ?"
-        self._store.execute(query, (entry.commitment, position, debit.position))
-
-    def _transfer_charge(self, run_id: str) -> None:
+    def _transfer_charge(self, run_id: str, takeover: Debit) -> None:
         """Take a reserved debit out of the totals. The new one has no sender, and so no refund."""
         debit = self.find_debit(run_id)
         assert debit and debit.state == "reserved", f"run {run_id} has no reserved debit"
@@ -176,51 +77,3 @@ class Debits:
             (state, verdict_position, json.dumps(run_ids)),
         )
         self.run_records.mark_incomplete(run_ids, verdict_position)
-
-    def add_to_outbox(self, debit: Debit) -> Debit:
-        """Load the partial of debit, let it await a verdict, and return it."""
-        assert debit.state != "refunded"
-        debit.partial = self.run_records.find_partial(debit.entry)
-        debit.question = self.run_records.find_question(debit.entry)
-        self.outbox[debit.position] = self.outbox_by_run_id[debit.entry.run_id] = debit
-        self.refused_senders.pop(debit.position, None)
-        return debit
-
-    def remove_from_outbox(self, debit: Debit) -> None:
-        """Undo add_to_outbox, if debit is in the outbox."""
-        if self.outbox.pop(debit.position, None):
-            del self.outbox_by_run_id[debit.entry.run_id]
-
-    def find_early_debit(self, run_id: str) -> Debit | None:
-        """Return the debit of a run if it is in the outbox and has no commitment yet."""
-        debit = self.outbox_by_run_id.get(run_id)
-        return debit if debit and not debit.entry.commitment else None
-
-    def flush_outbox(self) -> None:
-        """Store the outbox. Most debits leave it between two checkpoints, and cost no write."""
-        rows = [(position, debit.sender) for position, debit in self.outbox.items()]
-        self._store.execute("DELETE FROM outbox")
-        self._store.execute_many("INSERT INTO outbox VALUES (?, ?)", rows)
-
-    def find_debit(self, run_id: str) -> Debit | None:
-        """Return the debit of a run, if it has one."""
-        if debit := self.outbox_by_run_id.get(run_id):
-            return debit
-        return next(iter(self._select_debits("run_id = ?", run_id)), None)
-
-    def find_debits(self, run_ids: list[str]) -> list[Debit]:
-        """Return the debits that the runs have, by position."""
-        condition = "run_id IN (SELECT value FROM json_each(?)) ORDER BY +position"
-        return self._select_debits(condition, json.dumps(run_ids))
-
-    def read_debit(self, position: int) -> Debit:
-        """Return the debit at position."""
-        return self.outbox.get(position) or self._select_debits("position = ?", position)[0]
-
-    def _select_debits(self, condition: str, parameter: str | int) -> list[Debit]:
-        rows = self._store.execute(
-            "SELECT position, record, state, is_transferred, commitment, commitment_position"
-            f" FROM debits CROSS JOIN ledger USING (position) WHERE {condition}",
-            (parameter,),
-        )
-        return [self.outbox.get(position) or _decode_debit(*row) for position, *row in rows]

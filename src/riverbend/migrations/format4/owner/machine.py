@@ -1,10 +1,16 @@
 """An owner's replicated state machine. It reads no clock, and a refusal has no effect."""
 
-import apsw
+from typing import cast
 
-from riverbend.migrations.format4.hub_calls import ReturnedRequest
-from riverbend.migrations.format4.identity import Identity
-from riverbend.migrations.format4.ledger import (
+from riverbend.migrations.format4.owner.budgets import Budgets
+from riverbend.migrations.format4.owner.changes import Changes
+from riverbend.migrations.format4.owner.debits import Debits
+from riverbend.migrations.format4.owner.governance import Governance
+from riverbend.migrations.format4.owner.ledger import Ledger
+from riverbend.migrations.format4.owner.recovery import Recovery
+from riverbend.migrations.format4.owner.release import ReleaseRule
+from riverbend.migrations.format4.store import Store
+from riverbend.migrations.format5.ledger import (
     ClockEntry,
     CommitmentEntry,
     DayEntry,
@@ -14,36 +20,20 @@ from riverbend.migrations.format4.ledger import (
     VerdictEntry,
     YearEntry,
 )
-from riverbend.migrations.format4.owner import commands
-from riverbend.migrations.format4.owner.budgets import Budgets
-from riverbend.migrations.format4.owner.changes import Changes
-from riverbend.migrations.format4.owner.debits import Debits
-from riverbend.migrations.format4.owner.governance import Governance
-from riverbend.migrations.format4.owner.kept_requests import KeptRequests
-from riverbend.migrations.format4.owner.ledger import Ledger
-from riverbend.migrations.format4.owner.recovery import UNCONFIRMED_MESSAGE, Recovery
-from riverbend.migrations.format4.owner.release import ReleaseRule
-from riverbend.migrations.format4.owner.slots import Slots
-from riverbend.migrations.format4.store import Store, StoreRevocations
-from riverbend.protocol.encoding import decode_union, encode
+from riverbend.migrations.format5.owner import commands
+from riverbend.migrations.format5.owner import machine as format5
+from riverbend.migrations.format5.owner.kept_requests import KeptRequests
+from riverbend.migrations.format5.owner.recovery import UNCONFIRMED_MESSAGE
+from riverbend.migrations.format5.owner.slots import Slots
+from riverbend.migrations.format5.store import StoreRevocations
 from riverbend.system.errors import (
     ConflictError,
-    PermissionDeniedError,
-    RiverbendError,
     UnavailableError,
 )
 
 
-class OwnerState:
-    """Governance, budgets and debits, which all follow from the records of the ledger."""
-
-    # The hub has the ledger's second copy, so a majority may resume after a power loss.
-    has_external_copy = True
-
-    def open(self, database: apsw.Connection) -> None:
-        """Attach to the database."""
-        self._database = database
-        self._load_parts()
+class OwnerState(format5.OwnerState):
+    """The methods that format 5 changed."""
 
     def _load_parts(self) -> Recovery:
         store = self.store = Store(self._database)
@@ -60,32 +50,6 @@ class OwnerState:
         self.noise_secret = self.governance.read_noise_secret()
         return self.recovery
 
-    @property
-    def session_id(self) -> bytes:
-        """That of the last StartSession, or no bytes if an epoch has begun since."""
-        return self.store.fetch_value("SELECT value FROM settings WHERE name = 'session_id'") or b""
-
-    def check_certificate(self, caller: Identity) -> None:
-        """Raise PermissionDeniedError if the stored list revokes the certificate of caller."""
-        if self.store.revocations.is_revoked(caller):
-            raise PermissionDeniedError(
-                f"certificate {caller.serial_number} was revoked", is_certificate_invalid=True
-            )
-
-    def check_session(self, session_id: bytes) -> None:
-        """Raise ConflictError for an ended session, whose positions may be of another history."""
-        if not session_id or session_id != self.session_id:
-            raise ConflictError("a later leader or epoch has ended the session")
-
-    def begin_epoch(self, is_history_lost: bool) -> None:
-        """Note that the log may have lost committed entries."""
-        self.recovery.begin_epoch(is_history_lost)
-
-    def flush(self) -> None:
-        """Write the state that is only in memory."""
-        self.store.flush_tables()
-        self.debits.flush_outbox()
-
     def apply_record(self, record: LedgerRecord) -> None:
         """Update the tables for the next record, whether it is new or the hub's."""
         if isinstance(record.entry, (DebitEntry, CommitmentEntry, VerdictEntry)):
@@ -97,13 +61,6 @@ class OwnerState:
         self.budgets.apply_record(record, entry)
         self.governance.apply_record(record, entry)
         self.changes.apply_record(record)
-
-    def apply(self, index: int, command: bytes) -> object:
-        """Apply one command. A refusal is returned as a RiverbendError."""
-        try:
-            return self.apply_command(decode_union(command, commands.OwnerCommand))
-        except RiverbendError as error:
-            return error.with_traceback(None)
 
     def apply_command(self, command: commands.OwnerCommand) -> object:
         """Return the result of a decoded command, or raise its refusal."""
@@ -130,7 +87,7 @@ class OwnerState:
             case StoreRevocations():
                 self.store.store_revocations(command)
             case commands.StoreNetworkRecords():
-                self.store.set_setting("network_records", encode(command.records))
+                self.store.set_setting("network_records", self.store.encode_value(command.records))
             case commands.KeepRequest():
                 self.kept_requests.add_request(command.request)
             case commands.AdoptRecords() | commands.DiscardRecords():
@@ -145,7 +102,7 @@ class OwnerState:
                 raise UnavailableError(UNCONFIRMED_MESSAGE)
             case commands.Veto():
                 for entry in command.entries:
-                    self.governance.veto_request(entry)
+                    self.governance.veto_request(entry, is_reopened=False)
             case commands.Integrate():
                 self.governance.integrate_request(command.entry, command.dataset)
             case commands.OpenYear():
@@ -158,7 +115,7 @@ class OwnerState:
                 if self.budgets.year and command.previous_day == self.budgets.day != command.day:
                     self.ledger.append_entry(DayEntry(command.day))
             case _:
-                return self.changes.apply_change(command)
+                return self.changes.apply_change(cast(commands.Change, command))
         return None
 
     def _start_session(self, command: commands.StartSession) -> None:
@@ -172,14 +129,3 @@ class OwnerState:
         self.ledger.append_entry(LeaderEntry(command.session_id, not self.ledger.is_confirmed))
         if command.loss:
             self.ledger.append_entry(command.loss)
-
-    def _decide_request(self, command: commands.Decide) -> int:
-        """Return the position of the entry that expresses the decision, or 0 if it must wait."""
-        position = 0
-        if self.ledger.is_confirmed:
-            position = self.changes.apply_decision(command)
-        else:
-            self.recovery.defer_decision(command)
-        if command.request:
-            self.kept_requests.add_request(ReturnedRequest(command.request, command.recorded_at))
-        return position

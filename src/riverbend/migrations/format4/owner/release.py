@@ -1,116 +1,36 @@
-"""The release rule. No value leaves a hospital except through build_claim and build_run_record.
+"""The release rule. No value leaves a hospital except through build_claim and build_run_record."""
 
-    hold_debit        one log entry checks the run, debits it and stores its only partial
-    resume_debit      a run that is offered again gets that partial, under the same debit
-    build_claim       the stored bytes go to the hub, once it has the debit's receipt
-    settle_debits     the hub's committed verdict settles the debit, or reserves or refunds it
-    build_run_record  a partial that the hub has accepted goes back to a hub that lost it
-
-A run may call hold_debit twice: without a partial when its scan starts, so that the receipt of this
-early debit overlaps the scan, and then with it. An early debit pins all that fixes its value.
-
-Everything here reads or changes committed state alone. debits.py has the table of transitions,
-and reuse.py decides which stored values a partial may repeat.
-"""
-
-import functools
-import hashlib
-import hmac
-from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
-from fractions import Fraction
-
-from msgspec.structs import replace
-
-from riverbend.migrations.format4 import accountant, charges, pacing
-from riverbend.migrations.format4.budgets import BudgetStatus, Policy
-from riverbend.migrations.format4.closures import (
-    DELIVERED,
-    RunRecord,
-    decode_closure,
-    matches_commitment,
-)
-from riverbend.migrations.format4.documents import RequestDocument, RunDocument
-from riverbend.migrations.format4.hub_calls import RESTORED_REASON
-from riverbend.migrations.format4.identity import RevocationList
-from riverbend.migrations.format4.ledger import (
-    CommitmentEntry,
-    DebitEntry,
-    DebitOptions,
-    VerdictEntry,
-)
-from riverbend.migrations.format4.owner.budgets import Budgets
-from riverbend.migrations.format4.owner.commands import Candidate, Hold, Resume, RunTerms, Settle
-from riverbend.migrations.format4.owner.debits import (
-    ANY_SENDER,
-    NO_SENDER,
-    TRANSITIONS,
-    Debit,
-    Debits,
-    Event,
-)
-from riverbend.migrations.format4.owner.governance import Governance
-from riverbend.migrations.format4.owner.ledger import Ledger
 from riverbend.migrations.format4.owner.reuse import ReuseRule
-from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.system.errors import RiverbendError
-
-# Results of hold_debit and resume_debit. Any other result is the reason for declining the run.
-HELD = "held"
-NOT_READY = "not_ready"
-NOT_INTEGRATED = "not_integrated"
-ANSWERED = "already_answered"
-
-
-def is_debited_run(debit: DebitEntry, run: Signed) -> bool:
-    """After a loss at the hub, a researcher can sign another question with the same run id."""
-    return debit.run_digest == hashlib.sha256(run.payload).digest()
-
-
-def find_closure_event(debit: DebitEntry, run: Signed, closure: Signed) -> Event | None:
-    """Return what closure says about the partial of debit, or None if it is malformed."""
-    try:
-        document = decode_closure(closure, run)
-        index = decode(run.payload, RunDocument).datasets.index(debit.dataset)
-    except (RiverbendError, ValueError):
-        return None
-    is_own = matches_commitment(document.commitments[index], debit.commitment)
-    return "accepted" if is_own and document.answers[index] == DELIVERED else "excluded"
+from riverbend.migrations.format5 import charges, pacing
+from riverbend.migrations.format5.budgets import BudgetStatus
+from riverbend.migrations.format5.hub_calls import RESTORED_REASON
+from riverbend.migrations.format5.identity import RevocationList
+from riverbend.migrations.format5.ledger import DebitEntry
+from riverbend.migrations.format5.owner import release as format5
+from riverbend.migrations.format5.owner.commands import Hold, RunTerms
+from riverbend.migrations.format5.owner.debits import Debit
+from riverbend.migrations.format5.owner.release import (
+    ANSWERED,
+    NOT_INTEGRATED,
+    NOT_READY,
+    is_debited_run,
+)
+from riverbend.protocol.encoding import Signed
 
 
-@dataclass
-class ReleaseRule:
-    """Decides which runs are debited, which envelopes leave, and what becomes of each debit."""
-
-    _ledger: Ledger
-    _governance: Governance
-    _budgets: Budgets
-    _debits: Debits
+class ReleaseRule(format5.ReleaseRule):
+    """The methods that format 5 changed."""
 
     def __post_init__(self) -> None:
-        self._get_squared_shares = functools.lru_cache(8192)(self._sum_squared_shares)
+        super().__post_init__()
         self.reuse = ReuseRule(self._governance, self._debits)
-
-    def compute_charge(self, budget: BudgetStatus, run: RunTerms) -> charges.Charge:
-        """Return what a debit of a run of an integrated request would take from budget now."""
-        if not (epsilon := run.get_new_epsilon()):
-            source = self._find_reserved_entry(run)
-            return charges.Charge(source.charge, source.rho) if source else charges.Charge(0)
-        is_zcdp = budget.policy.accountant == "zcdp"
-        squared_shares = self._get_squared_shares(run.request_id, run.dataset) if is_zcdp else 1
-        cost = accountant.compute_cost(budget.policy, epsilon, squared_shares)
-        return charges.compute_charge(budget, cost)
 
     def _find_reserved_entry(self, run: RunTerms) -> DebitEntry | None:
         run_id = run.plan and run.plan.reserved_run_id
         debit = self._debits.find_debit(run_id) if run_id else None
         return debit.entry if debit else None
 
-    def _sum_squared_shares(self, request_id: str, dataset: str) -> Fraction:
-        payload = self._governance.read_integrated_request(request_id, dataset)
-        return accountant.sum_squared_shares(decode(payload, RequestDocument).release)
-
-    def find_prohibition(self, run: RunTerms | DebitEntry) -> str | None:
+    def _find_run_prohibition(self, run: RunTerms | DebitEntry) -> str | None:
         """Return why no partial of run may leave, whether or not it has its debit."""
         request = self._governance.requests[run.request_id, run.dataset]
         if request.block_position or self._has_revoked_source(run):
@@ -138,7 +58,7 @@ class ReleaseRule:
         # Two values of one run could be averaged. resume_debit serves the run instead.
         if self.has_debit(run):
             return NOT_READY
-        if prohibition := self.find_prohibition(run):
+        if prohibition := self._find_run_prohibition(run):
             return prohibition
         request = self._governance.requests[run.request_id, run.dataset]
         if self._governance.needs_import(run.dataset):
@@ -161,10 +81,6 @@ class ReleaseRule:
             return "needs_zcdp"
         return self.find_exceeded_limit(run)
 
-    def has_debit(self, run: RunTerms) -> bool:
-        """Tell whether run was ever debited, even if that was refunded."""
-        return self._debits.find_debit(run.run_id) is not None
-
     def find_exceeded_limit(self, run: RunTerms) -> str | None:
         """The reserve counts too, since a colluding hub may have opened its envelopes."""
         budget = self._budgets.get_budget(run.dataset)
@@ -186,21 +102,6 @@ class ReleaseRule:
                 return f"{scope}_cap"
         is_limited = is_added and policy.paced_share
         return self.find_exceeded_pace(budget, run, charge.epsilon) if is_limited else None
-
-    def _list_caps(self, policy: Policy, run: RunTerms | DebitEntry) -> list[tuple[str, str, int]]:
-        """Return the scope, key and amount of each cap that applies to run."""
-        is_library = self._governance.requests[run.request_id, run.dataset].is_library
-        caps = (
-            ("request", run.request_id, policy.request_cap),
-            ("researcher", run.researcher, policy.get_researcher_cap(run.researcher)),
-            ("library", run.researcher, policy.get_library_cap() if is_library else None),
-        )
-        return [(scope, key, cap) for scope, key, cap in caps if cap is not None]
-
-    def is_paced(self, budget: BudgetStatus, run: RunTerms) -> bool:
-        """Tell whether run is charged to the paced share of budget."""
-        requests = self._governance.requests
-        return bool(budget.policy.paced_share and requests[run.request_id, run.dataset].is_paced)
 
     def find_exceeded_pace(self, budget: BudgetStatus, run: RunTerms, charge: int) -> str | None:
         """Paced runs and the others each have their own part of a budget with a paced share."""
@@ -227,187 +128,12 @@ class ReleaseRule:
             return "invalid_run"
         return self._attach_partial(early_debit, hold) if early_debit else self._append_debit(hold)
 
-    def _append_debit(self, hold: Hold) -> str:
-        run, candidate = hold.terms, hold.candidate
-        budget = self._budgets.get_budget(run.dataset)
-        charge = self.compute_charge(budget, run)
-        options = DebitOptions(is_paced=self.is_paced(budget, run))
-        sender = hold.sender
-        if not candidate.commitment:
-            options, sender = replace(options, inputs_id=self.compute_inputs_id(hold)), NO_SENDER
-        if plan := run.plan:
-            # An early debit reuses nothing, since a source could be revoked during its scan.
-            if not (candidate.commitment and self.may_reuse(hold, budget)):
-                return NOT_READY
-            full_charge = self.compute_charge(budget, replace(run, plan=None)).epsilon
-            saved_charge = full_charge - (0 if plan.reserved_run_id else charge.epsilon)
-            options = replace(
-                options,
-                reused_run_ids=plan.reused_run_ids,
-                reserved_run_id=plan.reserved_run_id,
-                run_epsilon=run.epsilon,
-                saved_charge=min(max(saved_charge, 0), budget.policy.budget),
-            )
-        entry = DebitEntry(
-            run_id=run.run_id,
-            request_id=run.request_id,
-            dataset=run.dataset,
-            researcher=run.researcher,
-            parameters=hold.parameters,
-            year=self._budgets.year,
-            epsilon=plan.epsilon if plan else run.epsilon,
-            charge=charge.epsilon,
-            rho=charge.rho,
-            publication_id=hold.publication_id,
-            run_digest=hashlib.sha256(hold.run.payload).digest(),
-            commitment=candidate.commitment,
-            options=options,
-        )
-        debit = self._debits.outbox[self._ledger.append_entry(entry)]
-        # The value of a reserved debit may have left, so no sender can have its takeover refunded.
-        debit.sender = ANY_SENDER if options.reserved_run_id else sender
-        self._store_candidate(debit, hold.run, candidate)
-        return HELD
-
-    def may_reuse(self, hold: Hold, budget: BudgetStatus) -> bool:
-        """An import, a revocation or a verdict may have come between the plan and its commit."""
-        run, publication = hold.terms, self._governance.publications[hold.terms.dataset]
-        fields = (hold.parameters, publication.publication_id, hold.candidate.engine_version)
-        question = self.reuse.compute_question(run, *fields)
-        assert run.plan
-        return hold.publication_id == publication.publication_id and self.reuse.is_plan_valid(
-            run.plan, question, budget.year, self.is_paced(budget, run)
-        )
-
-    def _store_candidate(self, debit: Debit, run: Signed, candidate: Candidate) -> None:
-        entry = debit.entry
-        if entry.epsilon:
-            fields = (entry.parameters, entry.publication_id, candidate.engine_version)
-            debit.question = self.reuse.compute_question(entry, *fields)
-        debit.partial = candidate.partial
-        # Equal runs wait for the question of an early debit, but must not find a draw under it.
-        question = debit.question if candidate.commitment else b""
-        values = (candidate.partial, candidate.plaintext, question)
-        self._debits.run_records.store_partial(entry, run, *values)
-
-    def find_resumption_obstacle(self, debit: Debit, run: Signed) -> str | None:
+    def find_resumption_obstacle(self, debit: Debit, run: Signed, terms: RunTerms) -> str | None:
         """Return why run cannot get the partial of debit, even if that is computed again."""
         if not self._ledger.is_confirmed:
             return NOT_READY
-        if prohibition := self.find_prohibition(debit.entry):
+        if prohibition := self._find_run_prohibition(debit.entry):
             return prohibition
         # The budget of a refunded debit is free again, so its value must never leave.
         is_other_run = debit.entry.run_digest and not is_debited_run(debit.entry, run)
         return ANSWERED if debit.state == "refunded" or is_other_run else None
-
-    def needs_recomputation(self, debit: Debit) -> bool:
-        """Without a run_digest, only the commitment shows that the run is the debited one."""
-        entry, stored = debit.entry, self._debits.run_records
-        return not (entry.run_digest and entry.commitment and stored.has_partial(entry))
-
-    def resume_debit(self, resume: Resume, revocations: RevocationList) -> str:
-        """Put the debit of a run in the outbox again. It costs nothing, since it has one value."""
-        if not (debit := self._debits.find_debit(resume.terms.run_id)):
-            return NOT_READY
-        if revocations.is_revoked(resume.signer):
-            return "invalid_run"
-        return self._attach_partial(debit, resume)
-
-    def _attach_partial(self, debit: Debit, command: Hold | Resume) -> str:
-        if obstacle := self.find_resumption_obstacle(debit, command.run):
-            return obstacle
-        if self.needs_recomputation(debit):
-            entry, candidate = debit.entry, command.candidate
-            if not (candidate and candidate.commitment and self.is_debited_value(debit, command)):
-                return self._explain_other_value(debit, command)
-            if not entry.commitment:
-                fields = (entry.run_id, entry.options.inputs_id, candidate.commitment)
-                self._ledger.append_entry(CommitmentEntry(*fields))
-                debit = self._debits.read_debit(debit.position)
-            self._store_candidate(debit, command.run, candidate)
-        # If two processes could have sent the envelope, neither can have it refunded.
-        debit.sender = command.sender if debit.sender in (NO_SENDER, command.sender) else ANY_SENDER
-        if not (debit.partial and debit.position in self._debits.outbox):
-            self._debits.add_to_outbox(debit)
-        return HELD
-
-    def _explain_other_value(self, debit: Debit, command: Hold | Resume) -> str:
-        """A hold was prepared without knowing debit, so its run tries again."""
-        if isinstance(command, Hold):
-            return NOT_READY
-        return RESTORED_REASON if debit.entry.commitment or not debit.entry.run_digest else "failed"
-
-    def is_debited_value(self, debit: Debit, command: Hold | Resume) -> bool:
-        """Other rows or software give another value, which would be a second partial.
-
-        The value of an early debit may have left in a history whose CommitmentEntry is lost.
-        """
-        assert command.candidate
-        if debit.entry.commitment:
-            return command.candidate.commitment == debit.entry.commitment
-        return self.compute_inputs_id(command) == debit.entry.options.inputs_id
-
-    def compute_inputs_id(self, command: Hold | Resume) -> str:
-        """Hash what fixes a value. The random publication_id stands for the rows."""
-        assert command.candidate
-        inputs = (command.publication_id, command.candidate.engine_version, command.terms.plan)
-        message = encode(("riverbend/4/inputs", command.run.payload, *inputs))
-        return hmac.digest(self._governance.read_noise_secret(), message, "sha256")[:16].hex()
-
-    def settle_debits(self, settle: Settle) -> None:
-        """Apply the hub's verdicts and closures, and then the refunds."""
-        debits, verdicts = self._debits, dict(settle.verdicts)
-        answered = [debits.outbox[key] for key in sorted(verdicts) if key in debits.outbox]
-        self._record_events(
-            (debit, "accepted" if verdicts[debit.position] else "not_accepted")
-            for debit in answered
-        )
-        for debit in answered:
-            debits.remove_from_outbox(debit)
-            if not verdicts[debit.position] and debit.sender != ANY_SENDER:
-                debits.refused_senders[debit.position] = debit.sender
-        # No process has to answer for an early debit that never had an envelope.
-        unsent = {debit.position: NO_SENDER for debit in answered if debit.sender == NO_SENDER}
-        self._record_events(
-            (debits.read_debit(position), "never_sent")
-            for position, sender in (dict(settle.unsent_envelopes) | unsent).items()
-            if self.is_only_sender(position, sender)
-        )
-        if records := settle.run_records:
-            self._record_events(self._store_run_records(records))
-            debits.run_records.mark_complete([key for key in records if records[key].closure])
-
-    def is_only_sender(self, position: int, sender: bytes) -> bool:
-        """Tell whether no process but sender could ever send a refused envelope."""
-        return self._debits.refused_senders.get(position) == sender
-
-    def _store_run_records(self, records: dict[str, RunRecord]) -> Iterator[tuple[Debit, Event]]:
-        """Store what the hospital lacks, and yield what each run's closure says."""
-        stored = self._debits.run_records
-        summaries, new_closures = stored.summarize_runs(list(records)), {}
-        for debit in self._debits.find_debits(list(records)):
-            entry, record = debit.entry, records[debit.entry.run_id]
-            is_stored, stored_closure = summaries[entry.run_id]
-            # The closure of another question says nothing about the debited one.
-            if entry.run_digest and not is_debited_run(entry, record.run):
-                continue
-            if not is_stored:
-                partials = record.partials if debit.state != "refunded" else []
-                partial = stored.find_partial(entry) or next(iter(partials), b"")
-                stored.store_partial(entry, record.run, partial, stored.find_plaintext(entry))
-            # Of two closures, one that lists the partial decides, since a result has used it.
-            closures = filter(None, (stored_closure, record.closure))
-            events = {item: find_closure_event(entry, record.run, item) for item in closures}
-            closure = min(events, key=lambda item: events[item] != "accepted", default=None)
-            if closure and (event := events[closure]):
-                new_closures[entry.run_id] = closure
-                yield debit, event
-        stored.store_closures(new_closures, self._ledger.position)
-
-    def _record_events(self, events: Iterable[tuple[Debit, Event]]) -> None:
-        entry = VerdictEntry([], [], [])
-        for debit, event in events:
-            if state := TRANSITIONS.get((debit.state, event)):
-                getattr(entry, state).append(debit.entry.run_id)
-        if entry != VerdictEntry():
-            self._ledger.append_entry(entry)

@@ -1,32 +1,20 @@
-"""Which stored draws may answer a run. A draw is one noised copy of a question's exact values.
-
-Each debit pays for at most one draw, and lists the earlier debits whose draws its partial repeats.
-Everything here reads committed state alone, and none of it reads a value.
-"""
+"""Which stored draws may answer a run. A draw is one noised copy of a question's exact values."""
 
 import hashlib
 from collections.abc import Iterator
-from dataclasses import dataclass
 
-from riverbend.migrations.format4.documents import normalize_parameters
-from riverbend.migrations.format4.ledger import DebitEntry
-from riverbend.migrations.format4.owner.commands import ReusePlan, RunTerms
-from riverbend.migrations.format4.owner.debits import Debits
-from riverbend.migrations.format4.owner.governance import Governance
-from riverbend.migrations.format4.owner.run_records import StoredDraw
+from riverbend.migrations.format5.documents import normalize_parameters
+from riverbend.migrations.format5.ledger import DebitEntry
+from riverbend.migrations.format5.owner import reuse as format5
+from riverbend.migrations.format5.owner.commands import RunTerms
+from riverbend.migrations.format5.owner.reuse import _MAX_SEARCHED_DRAW_COUNT
+from riverbend.migrations.format5.owner.run_records import StoredDraw
 from riverbend.model.statistic import EncodedParameters
 from riverbend.protocol.encoding import encode
 
-# A takeover considers only this many of a question's newest draws.
-_MAX_SEARCHED_DRAW_COUNT = 64
 
-
-@dataclass
-class ReuseRule:
-    """A leader calls plan_run. The log calls is_plan_valid, when it applies the hold."""
-
-    _governance: Governance
-    _debits: Debits
+class ReuseRule(format5.ReuseRule):
+    """The methods that format 5 changed."""
 
     def compute_question(
         self,
@@ -47,13 +35,6 @@ class ReuseRule:
         digest = hashlib.sha256(encode((fields, normalize_parameters(parameters)))).digest()
         # The prefix keeps the runs of one statistic on few pages of the index.
         return request.code_digest[:4] + digest[:28]
-
-    def is_plan_valid(self, plan: ReusePlan, question: bytes, year: int, is_paced: bool) -> bool:
-        """Tell whether a run of question may still use every draw that plan names."""
-        draws = [self._debits.run_records.find_draw(question, key) for key in plan.reused_run_ids]
-        reserved_ids = self._iterate_reserved_ids(question, plan.epsilon, year, is_paced)
-        has_source = plan.reserved_run_id in reserved_ids if plan.reserved_run_id else bool(draws)
-        return has_source and all(draw and self.is_reusable(draw) for draw in draws)
 
     def is_reusable(self, draw: StoredDraw) -> bool:
         """A held or reserved debit may yet be refunded, and its value would then be unpaid."""

@@ -396,13 +396,17 @@ class OwnerTable:
 
     def save_changes(self) -> None:
         """Write the changed records and budgets."""
+        encode_value = self._store.encode_value
         if self.unsaved_names:
-            rows = [(name, encode(self.records[name])) for name in sorted(self.unsaved_names)]
+            rows = [(name, encode_value(self.records[name])) for name in sorted(self.unsaved_names)]
             self._store.execute_many("INSERT OR REPLACE INTO owners VALUES (?, ?)", rows)
             self.unsaved_names.clear()
         if self._unsaved_budgets:
             self._store.execute_many(
                 "INSERT INTO budgets VALUES (?1, ?2) ON CONFLICT DO UPDATE SET budget = ?2",
-                [(dataset, encode(budget)) for dataset, budget in self._unsaved_budgets.items()],
+                [
+                    (dataset, encode_value(budget))
+                    for dataset, budget in self._unsaved_budgets.items()
+                ],
             )
             self._unsaved_budgets.clear()

@@ -209,7 +209,7 @@ class RunTable:
             self._store.execute("INSERT INTO answer_batches VALUES (NULL, ?)", (encode(answers),))
         self._unsaved_answers.clear()
         if runs := self._unsaved_runs.values():
-            rows = [(run.sequence, encode(run)) for run in runs]
+            rows = [(run.sequence, self._store.encode_value(run)) for run in runs]
             self._store.execute_many("INSERT OR REPLACE INTO run_records VALUES (?, ?)", rows)
             for run in runs:
                 if run.phase == Phase.FINAL:

@@ -24,7 +24,7 @@ class KeptRequests:
         self._store.execute(
             "INSERT INTO decided_requests VALUES (?1, ?2, ?3)"
             " ON CONFLICT DO UPDATE SET position = ?2, request = iif(?4, ?3, request)",
-            (request_id, self._ledger.position, encode(item), bool(item.outcome)),
+            (request_id, self._ledger.position, self._store.encode_value(item), bool(item.outcome)),
         )
 
     def clear_outcomes(self) -> None:

@@ -2,24 +2,22 @@
 
 from collections.abc import Callable, Iterable
 
-from riverbend.migrations.format4.hub.commands import Admission, MergeNetworkRecords
 from riverbend.migrations.format4.hub.owners import OwnerTable
 from riverbend.migrations.format4.hub.recovery.memberships import MembershipRecovery
 from riverbend.migrations.format4.hub.recovery.results import ResultRecovery
-from riverbend.migrations.format4.hub.verdicts import VerdictRule
 from riverbend.migrations.format4.hub.votes import VoteTable
-from riverbend.migrations.format4.identity import Identity, RevocationList
-from riverbend.migrations.format4.network_records import MembershipDocument
 from riverbend.migrations.format4.store import Store
+from riverbend.migrations.format5.hub.commands import Admission, MergeNetworkRecords
+from riverbend.migrations.format5.hub.recovery import generations as format5
+from riverbend.migrations.format5.hub.verdicts import VerdictRule
+from riverbend.migrations.format5.identity import Identity, RevocationList
+from riverbend.migrations.format5.network_records import MembershipDocument
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.system.errors import UnavailableError
 
-# Far above any time in Unix milliseconds, and far below the largest Count.
-_MAX_UNVERIFIED_NUMBER = 2**53
 
-
-class Generations:
-    """The current generation. Each find method returns None if nothing stands in the way."""
+class Generations(format5.Generations):
+    """The methods that format 5 changed."""
 
     def __init__(
         self,
@@ -41,26 +39,6 @@ class Generations:
         self.current = store.get_setting("generation")
         self.is_sync_window_open = bool(store.get_setting("is_sync_window_open"))
 
-    def start_generation(self, generation: int) -> None:
-        """Start a generation with a random id, unless one has started in this epoch."""
-        if not self.current:
-            self._set_generation(generation)
-            self._set_sync_window(True)
-
-    def _set_generation(self, generation: int) -> None:
-        self.current = generation
-        self._store.set_setting("generation", generation)
-
-    def _set_sync_window(self, is_open: bool) -> None:
-        self.is_sync_window_open = is_open
-        self._store.set_setting("is_sync_window_open", is_open)
-
-    def end_sync_window(self) -> None:
-        """Stop giving the hospitals time to reconnect."""
-        self._set_sync_window(False)
-        for owner in sorted(self._owners.unsynced_names):
-            self._votes.recount_votes(owner)
-
     def end_generation(self, is_history_lost: bool) -> None:
         """Keep only what is signed or confirmed, and make every hospital sync again."""
         self._set_generation(0)
@@ -80,33 +58,6 @@ class Generations:
             self._owners.end_session(name)
         if is_history_lost:
             self._record_loss()
-
-    def _record_loss(self, reporter: str = "") -> None:
-        self._results.forbid_automatic_resumption()
-        for name in sorted(self._owners.unsynced_names):
-            self.lose_copy(name, keeps_session=name == reporter)
-
-    def report_double_losses(self, reporter: str) -> None:
-        """Make each hospital that took this rollback for a power loss append a LossEntry.
-
-        It may have been rolled back too. An origin that is not its own stands for that history.
-        """
-        for name, record in sorted(self._owners.records.items()):
-            if record.assumes_no_loss:
-                record.assumes_no_loss = False
-                self._owners.add_origins(name, [self.current.to_bytes(8)])
-                self._owners.unsaved_names.add(name)
-                if name != reporter:
-                    self._owners.end_session(name)
-                    self._on_owner_change(name)
-
-    def lose_copy(self, owner: str, keeps_session: bool = False) -> None:
-        """Note that the hub's copy of owner's ledger may lack records that it has acknowledged."""
-        self._owners.set_copy_state(owner, "lost")
-        if not keeps_session:
-            # The owner has chosen how to sync by the state that its session showed.
-            self._owners.end_session(owner)
-            self._on_owner_change(owner)
 
     def expect_owners(self, names: Iterable[str]) -> None:
         """Await the hospitals of a returned request. Just after an upgrade, none has a roster."""
@@ -149,48 +100,6 @@ class Generations:
             self._verdicts.exclude_removed_owner(membership.owner)
             self._votes.recount_votes(membership.owner)
 
-    def _trusts_holder(self, holder: str, membership: MembershipDocument) -> bool:
-        """Return whether a membership without a valid signature is taken on holder's word."""
-        is_own_admission = membership.owner == holder and not membership.is_removed
-        is_lost = self._owners.records[holder].copy_state == "lost"
-        return is_lost and not is_own_admission and membership.number <= _MAX_UNVERIFIED_NUMBER
-
-    # Refusals
-
-    def find_absence_error(self, owners: Iterable[str]) -> UnavailableError | None:
-        """Return the refusal of what an unsynced member among owners could contradict."""
-        names = self._owners.unsynced_names.intersection(owners) - self._owners.removed_names
-        if not names:
-            return None
-        name = min(names)
-        return UnavailableError(
-            f"{self._describe_absence(name)}, and may hold records that the hub lacks; "
-            f"if it will not return, the admin can run `riverbend hospital remove {name}`"
-        )
-
-    def _describe_absence(self, owner: str) -> str:
-        is_lost = self._owners.records[owner].copy_state == "lost"
-        event = "the hub lost part of its history" if is_lost else "the whole hub restarted"
-        return f"{owner} has not connected since {event}"
-
-    def list_lost_members(self) -> list[str]:
-        """Return the members that have not synced since a known loss."""
-        names = self._owners.unsynced_names - self._owners.removed_names
-        return sorted(name for name in names if self._owners.records[name].copy_state == "lost")
-
-    def find_window_error(self) -> UnavailableError | None:
-        """Return an error while the hospitals have time to show that the hub was rolled back."""
-        names = self._owners.unsynced_names if self.is_sync_window_open else ()
-        return self.find_absence_error(names)
-
-    def find_omission_error(self, owners: Iterable[str] | None = None) -> UnavailableError | None:
-        """Return an error if the hub may lack a request, run or dataset of owners, or of any."""
-        if not self._owners.get_network_records().roster:
-            return UnavailableError("no hospital has connected since the hub started empty")
-        names = set(self.list_lost_members())
-        names = names if owners is None else names.intersection(owners)
-        return self.find_window_error() or self.find_absence_error(names)
-
     def find_revocation_error(self) -> UnavailableError | None:
         """Return an error if a known loss may have taken an acknowledged certificate revocation.
 
@@ -207,12 +116,6 @@ class Generations:
             "lost part of its history, so it may lack a certificate revocation; the admin can "
             "publish the revocation list again, or remove hospitals that will not return"
         )
-
-    def find_access_error(self) -> UnavailableError | None:
-        """Return the refusal of every user but the admin."""
-        if not self._owners.unsynced_names and self._owners.get_network_records().roster:
-            return None
-        return self.find_window_error() or self.find_revocation_error()
 
     def find_key_error(self, admission: Admission) -> UnavailableError | None:
         """Return an error if an absent hospital may hold a closure for an unknown run's key."""

@@ -1,18 +1,15 @@
-"""Membership changes while the hub may have lost the revocation of the admin who makes them.
+"""Membership changes while the hub may have lost the revocation of the admin who makes them."""
 
-An admission is then refused. A removal must apply, since it may be the only way to end a wait, but
-it is provisional: it is undone if a hospital returns its admin's revocation.
-"""
-
-from riverbend.migrations.format4.hub.owners import OwnerTable, rank_membership
-from riverbend.migrations.format4.identity import Identity, RevocationList
-from riverbend.migrations.format4.network_records import MembershipDocument
+from riverbend.migrations.format4.hub.owners import OwnerTable
+from riverbend.migrations.format5.hub.recovery import memberships as format5
+from riverbend.migrations.format5.identity import Identity, RevocationList
+from riverbend.migrations.format5.network_records import MembershipDocument
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.system.errors import UnavailableError
 
 
-class MembershipRecovery:
-    """Maintains each OwnerRecord's membership_candidates."""
+class MembershipRecovery(format5.MembershipRecovery):
+    """The methods that format 5 changed."""
 
     def __init__(self, owners: OwnerTable) -> None:
         self._owners = owners
@@ -60,13 +57,6 @@ class MembershipRecovery:
         if records and not self._find_quorum_error():
             for _, record in records:
                 record.membership_candidates = []
-
-    def _is_removal_provisional(self, owner: str) -> bool:
-        candidates = self._owners.records[owner].membership_candidates
-        final = [
-            decode(item.payload, MembershipDocument) for item, admin in candidates if not admin
-        ]
-        return bool(candidates) and not (final and max(final, key=rank_membership).is_removed)
 
     def _find_quorum_error(self) -> UnavailableError | None:
         """Return an error until half of the members have returned their lists after a loss.

@@ -1,92 +1,27 @@
-"""Interrupted runs, their resumption, and the union with the records that their holders return.
-
-A merge only adds what a signature proves, so its inputs can arrive in any order and at any time.
-"""
-
-from collections.abc import Callable
+"""Interrupted runs, their resumption, and the union with the records that their holders return."""
 
 from msgspec.structs import replace
 
-from riverbend.migrations.format4.closures import DELIVERED, PENDING, matches_commitment
-from riverbend.migrations.format4.documents import RunDocument
-from riverbend.migrations.format4.fits import is_counted_run
-from riverbend.migrations.format4.hub.blobs import BlobTable
-from riverbend.migrations.format4.hub.commands import LoggedReturn, ReopenRun, ReturnedRun
-from riverbend.migrations.format4.hub.requests import RequestTable
-from riverbend.migrations.format4.hub.run import Event, Phase, Run
-from riverbend.migrations.format4.hub.runs import FinalAttempt, RunEntry, RunTable
-from riverbend.migrations.format4.hub.verdicts import VerdictRule
-from riverbend.migrations.format4.hub.votes import VoteTable
-from riverbend.migrations.format4.hub_calls import MAX_RUNS_MESSAGE
-from riverbend.migrations.format4.items import Extent, Item, is_in_tail
-from riverbend.migrations.format4.store import Store
+from riverbend.migrations.format5.closures import DELIVERED, PENDING
+from riverbend.migrations.format5.documents import RunDocument
+from riverbend.migrations.format5.hub.commands import ReopenRun, ReturnedRun
+from riverbend.migrations.format5.hub.recovery import results as format5
+from riverbend.migrations.format5.hub.recovery.results import (
+    is_same_closure,
+    is_superseded,
+    lists_partial,
+    reset_answers,
+)
+from riverbend.migrations.format5.hub.run import Event, Phase, Run
+from riverbend.migrations.format5.hub.runs import RunEntry
+from riverbend.migrations.format5.hub_calls import MAX_RUNS_MESSAGE
+from riverbend.migrations.format5.items import Item
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.system.errors import ConflictError, UnavailableError
 
 
-def is_same_closure(known: FinalAttempt, returned: Run) -> bool:
-    """Return whether both are one result. Only generation 0 can have closed a run twice."""
-    contributors = set(known.contributors).intersection(returned.owners)
-    is_equal = contributors == set(returned.list_owners(DELIVERED))
-    return is_equal and known.generation == returned.generation
-
-
-def lists_partial(run: Run, source: Run, owner: str) -> bool:
-    """Return whether run counts the very partial that owner has delivered to source."""
-    if run.compute_digest() != source.compute_digest():
-        return False
-    index = run.get_owner_index(owner)
-    listed = run.commitments[index] if run.commitments else b""
-    return run.answers[index] == DELIVERED and matches_commitment(listed, source.commitments[index])
-
-
-def is_superseded(attempt: Run, final: Run) -> bool:
-    """Return whether a returned closure ends an unfinished attempt at its run.
-
-    An owner whose partial the attempt has accepted is charged, so some result must list it.
-    """
-    return attempt.phase == Phase.INTERRUPTED or all(
-        lists_partial(final, attempt, owner) for owner in attempt.list_owners(DELIVERED)
-    )
-
-
-def reset_answers(run: Run) -> None:
-    """Ask every owner again whose partial the hub does not have."""
-    for index, partial in enumerate(run.partials):
-        if partial is None:
-            run.answers[index], run.commitments[index] = PENDING, b""
-            run.publication_ids[index], run.charges[index] = "", None
-
-
-class ResultRecovery:
-    """on_owner_change is called with an owner whose list_missing_run_ids has changed."""
-
-    def __init__(
-        self,
-        store: Store,
-        blobs: BlobTable,
-        requests: RequestTable,
-        votes: VoteTable,
-        runs: RunTable,
-        verdicts: VerdictRule,
-        on_owner_change: Callable[[str], None],
-    ) -> None:
-        self._store = store
-        self._blobs = blobs
-        self._requests = requests
-        self._votes = votes
-        self._runs = runs
-        self._verdicts = verdicts
-        self._on_owner_change = on_owner_change
-
-    # Interruption
-
-    def interrupt_runs(self) -> None:
-        """Keep later generations from closing or signing the attempts of the one that has ended."""
-        self._runs.compact_answers()
-        for run in (*self._runs.running.values(), *self._runs.closed.values()):
-            self._runs.apply_event(run, Event.END_GENERATION)
-            reset_answers(run)
+class ResultRecovery(format5.ResultRecovery):
+    """The methods that format 5 changed."""
 
     def forbid_automatic_resumption(self) -> None:
         """Leave it to the researchers to resume runs of which only they may hold a closure."""
@@ -95,7 +30,7 @@ class ResultRecovery:
                 run.may_resume = False
                 self._runs.mark_changed(run)
 
-    def resume_run(self, command: ReopenRun, generation: int) -> None:
+    def reopen_run(self, command: ReopenRun, generation: int) -> None:
         """Open an interrupted run in generation, with the partials that it has."""
         entry = self._runs.find_entry(command.run_id)
         if not entry or entry.final or not (run := entry.unfinished):
@@ -117,37 +52,6 @@ class ResultRecovery:
             self._verdicts.exclude_ineligible_owners(run, quota)
         else:
             self._runs.apply_event(run, Event.CLOSE)
-
-    # Returned records
-
-    def merge_records(self, logged: LoggedReturn, adopted_items: list[Item | None]) -> None:
-        """Add what the hub lacks of verified records. Append its new partials to adopted_items."""
-        for returned in logged.runs:
-            adopted_items += self._merge_run(returned)
-        for run_id in logged.lost_run_ids:
-            self._stop_awaiting_partial(logged.holder, run_id)
-
-    def _merge_run(self, returned: ReturnedRun) -> list[Item]:
-        run = returned.run
-        if not self._requests.find_state(returned.request_id):
-            raise UnavailableError(f"the hub has lost the request of run {run.id} again")
-        if run.closure and not returned.is_signer_revoked:
-            # No generation admits a run before it has confirmed the integration.
-            self._votes.set_outcome(returned.request_id, "integrated")
-        attempt = replace(run, partials=[None] * len(run.owners))
-        if (entry := self._runs.find_entry(run.id)) is None:
-            quota = self._requests.load_quota(returned.request_id)
-            submitted = decode(decode(run.signed, Signed).payload, RunDocument)
-            if is_counted_run(submitted.parameters) and not submitted.is_check:
-                quota.add_run(run.researcher)
-            self._requests.save_quota(quota)
-            self._runs.add_run(attempt, quota.sequence, returned.fingerprint)
-        elif run.closure:
-            self._merge_closure(entry, attempt, returned)
-        self._runs.save_changes()
-        adopted_items = self._merge_partials(run)
-        self._runs.save_changes()
-        return adopted_items
 
     def _merge_closure(self, entry: RunEntry, final: Run, returned: ReturnedRun) -> None:
         for known in entry.final:
@@ -171,7 +75,7 @@ class ResultRecovery:
         if not entry.final:
             self._runs.show_attempt(final, returned.fingerprint)
 
-    def _merge_partials(self, source: Run) -> list[Item]:
+    def _merge_partials(self, source: Run, holder: str) -> list[Item]:
         entry = self._runs.find_entry(source.id)
         assert entry
         records = [item.record for item in entry.final if isinstance(item.record, bytes)]
@@ -190,53 +94,3 @@ class ResultRecovery:
             for owner in set(attempt.list_missing_owners()) - refused_owners:
                 self._await_partial(owner, source.id)
         return adopted_items
-
-    def _adopt_partial(self, run: Run, source: Run, owner: str) -> bool:
-        index = source.get_owner_index(owner)
-        if run.compute_digest() != source.compute_digest() or run.partials[index] is not None:
-            return False
-        if run.phase == Phase.INTERRUPTED:
-            run.answers[index], run.commitments[index] = DELIVERED, source.commitments[index]
-            run.publication_ids[index] = source.publication_ids[index]
-            run.charges[index] = source.charges[index] if source.charges else None
-        elif not lists_partial(run, source, owner):
-            return False
-        run.partials[index] = source.partials[index]
-        self._runs.mark_changed(run)
-        return True
-
-    # Missing partials
-
-    def _await_partial(self, owner: str, run_id: str) -> None:
-        self._store.execute("INSERT OR IGNORE INTO missing_partials VALUES (?, ?)", (owner, run_id))
-        self._on_owner_change(owner)
-
-    def _stop_awaiting_partial(self, owner: str, run_id: str) -> None:
-        """Note that owner has returned its partial of a run, or cannot."""
-        query = "DELETE FROM missing_partials WHERE owner = ? AND run_id = ? RETURNING 1"
-        if self._store.execute(query, (owner, run_id)).fetchall():
-            self._on_owner_change(owner)
-
-    def lose_blob(self, blob_id: int, offset: int, end_offset: int) -> None:
-        """Ask the hospitals for the partials in a range of a blob, which no machine has."""
-        self._runs.compact_answers()
-        rows = self._store.execute("SELECT record FROM run_records JOIN closures USING (attempt)")
-        for run in [*self._runs.unfinished.values(), *(decode(record, Run) for (record,) in rows)]:
-            for index, item in enumerate(run.partials):
-                if is_in_tail(item, blob_id, offset, end_offset):
-                    self._blobs.release_items([item])
-                    run.partials[index] = None
-                    self._runs.mark_changed(run)
-                    self._await_partial(run.owners[index], run.id)
-        for run_id, sequence, contributors, *location in self._store.execute(
-            "SELECT id, attempt, contributors, offset, length FROM closures"
-            " JOIN runs ON run = sequence WHERE blob_id = ? AND offset >= ? ORDER BY offset",
-            (blob_id, offset),
-        ).fetchall():
-            query = "UPDATE closures SET (blob_id, offset, length) = (NULL, NULL, NULL)"
-            self._store.execute(f"{query} WHERE attempt = ?", (sequence,))
-            for owner in decode(contributors, list[str]):
-                self._await_partial(owner, run_id)
-            # In an archive, a run's record follows its partials.
-            if Extent(blob_id, *location).end_offset >= end_offset:
-                break
