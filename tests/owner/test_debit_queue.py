@@ -143,14 +143,24 @@ def test_a_backlog_behind_a_full_window_is_ranked_only_when_a_hold_can_proceed()
                     replace(hold, terms=replace(hold.terms, **terms)), -10, math.inf
                 )
 
-            with mock.patch.object(FairQueue, "compute_ranks") as compute_ranks:
+            with mock.patch.object(FairQueue, "iterate_items") as iterate_items:
                 blocked_result = submit_hold(run_id="blocked")
                 queue.resume_work()
                 await asyncio.sleep(0.01)
-            compute_ranks.assert_not_called()
+            iterate_items.assert_not_called()
             blocked_result.cancel()
             declined_result = submit_hold(run_id="declined", epsilon=10**6 * UNIT)
             assert await asyncio.wait_for(declined_result, 10) == "invalid_run"
+
+    asyncio.run(check())
+
+
+def test_a_batch_looks_at_no_hold_behind_the_one_that_fills_the_window():
+    async def check():
+        async with submit_holds(300, UNIT // 4, {}) as (_, queue, results, _):
+            with mock.patch.object(queue, "_needs_window", wraps=queue._needs_window) as check_hold:
+                await results[1]
+            assert check_hold.call_count < 10
 
     asyncio.run(check())
 

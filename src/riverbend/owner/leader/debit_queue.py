@@ -7,7 +7,7 @@ entry. So a lone run's first hold never waits, and batches grow with the load.
 import asyncio
 import collections
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
 from dataclasses import dataclass
 
 from riverbend.consensus.replica import Replica
@@ -75,6 +75,8 @@ class DebitQueue:
         self._unchecked_holds: list[_QueuedHold] = []
         # By run id, oldest first: the holds without a partial, whose scans are running.
         self._early_holds: dict[str, Hold] = {}
+        # The runs of the early holds in the last batch, while it is being committed.
+        self._proposed_early_ids: set[str] = set()
         # The result of _sum_held_charges, if the current batch has needed it.
         self._held_charges: collections.Counter[str] | None = None
         self._receipted_position = self._last_refused_position = 0
@@ -91,9 +93,12 @@ class DebitQueue:
     ) -> "asyncio.Future[str]":
         """Return the future of its result. Cancelling it withdraws an unproposed hold."""
         queued = _QueuedHold(hold, deadline, asyncio.Future())
-        demand = Demand(submitted_at, hold.terms.researcher, len(encode(hold)))
-        self._holds.demands[queued] = demand
-        if hold.terms.dataset in self._blocking_holds:
+        terms = hold.terms
+        needs_window = self._needs_window(hold) and terms.run_id not in self._proposed_early_ids
+        window = terms.dataset if needs_window else ""
+        demand = Demand(submitted_at, terms.researcher, len(encode(hold)), window)
+        self._holds.add_item(queued, demand)
+        if terms.dataset in self._blocking_holds:
             self._unchecked_holds.append(queued)
         else:
             self._blocking_holds = {}
@@ -110,7 +115,7 @@ class DebitQueue:
         self._early_holds.pop(run_id, None)
 
     def _has_holds(self) -> bool:
-        return bool(self._holds.demands or self._early_holds)
+        return bool(self._holds.items or self._early_holds)
 
     def is_window_full(self) -> bool:
         """Tell whether a hold waits for room in an escrow window."""
@@ -203,7 +208,9 @@ class DebitQueue:
                 if holds or early_holds:
                     seconds = _BATCH_INTERVAL_SHARE * self.estimator.report_seconds
                     self._next_batch_time = started_at + min(seconds, _MAX_BATCH_INTERVAL_SECONDS)
+                self._proposed_early_ids = {hold.terms.run_id for hold in early_holds}
                 await self._commit_batch(self._take_verdicts(), holds, early_holds)
+                self._proposed_early_ids.clear()
                 self._commit_seconds = self._get_time() - started_at
                 self.resume_work()
             self._timer.schedule_at(self._settlement_time)
@@ -220,7 +227,7 @@ class DebitQueue:
         max_byte_count = self._holds.choose_batch_bytes(self._get_time(), _MAX_BATCH_BYTES)
         # The receipt of the batch has the parameters of each run, and is one message.
         free_receipt_bytes = self.estimator.compute_report_bytes()
-        for queued in self._list_holds():
+        for queued in self._iterate_holds(blocking_holds):
             terms = queued.hold.terms
             if self._needs_window(queued.hold):
                 if terms.dataset in blocking_holds:
@@ -260,7 +267,7 @@ class DebitQueue:
     def _take_early_holds(self, added_charges: collections.Counter[str]) -> list[Hold]:
         """Remove and return the early holds that fit in what the others leave of the window."""
         taken, byte_count = [], 0
-        for hold in () if self._holds.demands else self._early_holds.values():
+        for hold in () if self._holds.items else self._early_holds.values():
             if byte_count >= _MAX_BATCH_BYTES or not self._add_held_charge(
                 hold.terms, added_charges
             ):
@@ -285,13 +292,13 @@ class DebitQueue:
         added_charges[dataset] += charge * fits
         return fits
 
-    def _list_holds(self) -> list[_QueuedHold]:
+    def _iterate_holds(self, full_windows: Container[str]) -> Iterator[_QueuedHold]:
         """Under overload the oldest runs would all be late, so those that may be come last."""
-        now, timely, late = self._get_time(), [], []
+        now, late = self._get_time(), []
         held_byte_count = sum(len(debit.partial) for debit in self._state.debits.outbox.values())
-        for queued in self._holds.list_items():
+        for queued in self._holds.iterate_items(full_windows):
             if now >= queued.deadline or queued.result.done():
-                del self._holds.demands[queued]
+                self._holds.remove_item(queued)
                 continue
             candidate = queued.hold.candidate
             byte_count = held_byte_count + (len(candidate.partial) if candidate else 0)
@@ -299,8 +306,8 @@ class DebitQueue:
             if now + _LATENESS_FACTOR * seconds > queued.deadline:
                 late.append(queued)
             else:
-                timely.append(queued)
-        return timely + late
+                yield queued
+        yield from late
 
     def _sum_held_charges(self) -> collections.Counter[str]:
         """Return what fills each dataset's escrow window after the verdicts of the next batch.

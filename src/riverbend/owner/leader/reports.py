@@ -197,17 +197,15 @@ class ReportStream:
         """Return the claims of the next report, and what they add to the escrow window."""
         claims: dict[int, Answer] = {}
         outbox, now = self._state.debits.outbox, self._link.get_time()
-        demands = self._envelopes.demands
+        waiting = self._envelopes.items
         positions = outbox.keys() - self._claimed_positions - self._queue.verdicts.keys()
-        for position in demands.keys() - positions:
-            del demands[position]
         # A waiting envelope whose run has ended gets a query.
-        if now < self._recheck_time:
-            positions.difference_update(demands)
-        else:
+        if is_recheck_due := now >= self._recheck_time:
             self._recheck_time = now + _QUERY_INTERVAL_SECONDS
-            demands.clear()
-        day, envelopes = self.get_latest_day() if positions or demands else 0, {}
+        for position in list(waiting) if is_recheck_due else waiting.keys() - positions:
+            self._envelopes.remove_item(position)
+        positions.difference_update(waiting)
+        day, envelopes = self.get_latest_day() if positions or waiting else 0, {}
         for position in sorted(positions):
             if position > self._receipts.position or len(claims) >= _MAX_CLAIM_COUNT:
                 break
@@ -220,10 +218,12 @@ class ReportStream:
             claim = self._build_claim(debit, day)
             if claim.partial:
                 fields = (debit.held_at / 1000, debit.entry.researcher, len(claim.partial))
-                demands[position], envelopes[position] = Demand(*fields), claim
+                window = debit.entry.dataset if self._risks_reserve(debit) else ""
+                self._envelopes.add_item(position, Demand(*fields, window))
+                envelopes[position] = claim
             elif is_query_due:
                 claims[position] = claim
-        charges = self._add_envelopes(claims, envelopes, day) if demands else collections.Counter()
+        charges = self._add_envelopes(claims, envelopes, day) if waiting else collections.Counter()
         for position in claims:
             self._query_times.pop(position, None)
         self._claimed_positions.update(claims)
@@ -257,7 +257,7 @@ class ReportStream:
         max_outstanding_bytes = estimator.compute_report_bytes()
         unix_time = get_unix_milliseconds() / 1000
         max_byte_count = self._envelopes.choose_batch_bytes(unix_time, _MAX_PARTIAL_BYTES)
-        for position in self._envelopes.list_items():
+        for position in self._envelopes.iterate_items(full_datasets):
             if byte_count >= max_byte_count or len(claims) >= _MAX_CLAIM_COUNT:
                 break
             debit = self._state.debits.outbox[position]
@@ -296,12 +296,15 @@ class ReportStream:
     def _add_padding(self, claims: dict[int, Answer]) -> None:
         """Add padding to one query, if only the estimated time withholds its envelope."""
         for position in claims if self._estimator.may_send_padding(self._link.get_time()) else ():
+            if claims[position].partial or claims[position].decline_reason:
+                continue
             debit = self._state.debits.outbox[position]
-            is_query = not (claims[position].partial or claims[position].decline_reason)
-            is_open_query = is_query and self._link.is_run_open(debit.entry.run_id)
-            # The slices of a large envelope measure the link themselves.
-            is_small = not self._uploader.needs_upload(len(debit.partial))
-            if is_open_query and is_small and not self._is_deliverable(debit, len(debit.partial)):
+            if (
+                not self._is_deliverable(debit, len(debit.partial))
+                and self._link.is_run_open(debit.entry.run_id)
+                # The slices of a large envelope measure the link themselves.
+                and not self._uploader.needs_upload(len(debit.partial))
+            ):
                 byte_count = self._estimator.choose_padding_bytes(len(debit.partial))
                 claims[position] = replace(claims[position], padding=bytes(byte_count))
                 self._estimator.outstanding_byte_count += byte_count

@@ -75,6 +75,8 @@ class HubSession:
     # The hub's Unix time in its last reply.
     _hub_clock = 0.0
     _clock_check_time = -math.inf
+    # The last result of _get_latest_day, and the event loop's time and _hub_clock that it had.
+    _latest_day, _latest_day_inputs = 0, (-math.inf, 0.0)
 
     def list_problems(self) -> list[str]:
         """Return why a restore of the hub or of this hospital could now lose data."""
@@ -188,8 +190,11 @@ class HubSession:
 
     def _get_latest_day(self) -> int:
         """Budgets.day follows the slower side, which is safe for pacing but not for an expiry."""
-        clocks = self._peers.list_clocks(True)
-        return get_utc_day(choose_latest_time(self._hub_clock, clocks, len(self._replica.members)))
+        if (inputs := (self._link.get_time(), self._hub_clock)) != self._latest_day_inputs:
+            clocks, replica_count = self._peers.list_clocks(True), len(self._replica.members)
+            latest_time = choose_latest_time(self._hub_clock, clocks, replica_count)
+            self._latest_day, self._latest_day_inputs = get_utc_day(latest_time), inputs
+        return self._latest_day
 
     def _start_year_if_due(self, hub_clock: float) -> bool:
         """Return whether a year or day begins, or may once more peers have sent their clocks."""
