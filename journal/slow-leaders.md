@@ -57,3 +57,17 @@ since the work can take as little as 6 ms.
 
 In a bare group of three, a leader whose syncs took 30 ms against 10 ms handed over after 3.2 s in each of three trials. One that shared a single core with two busy processes took 10.1, 4.7 and 6.6 s,
 against followers that were themselves contended. So the 5 s hold for a disk, and not always for a processor. An idle machine and separate machines remain to be measured.
+
+## Handovers in a burst
+
+On 126 uneven machines, leaders handed over [114 times in eight starts](time-table-0.6.md), also during bursts. A contest can last 20 s, so a follower that wins 4 rounds in 10 reaches its score, whatever the mean gain.
+
+The cost was measured in the network simulation, without CPU time: one hospital, 30 ms to the hub, scans of 50 ms, and 300 runs in 1 s, with two seeds.
+The new leader pulled its first run after 145 ms, no result arrived for 150 to 250 ms, and the p99 rose from 189 to 397 ms. Real scans add to that, since every unfinished one is repeated.
+Most of the gap is the new session's calls in series: its opening, the exchange of records and the first pull. Each fences or informs the next, so they stay.
+
+Between runs a handover costs nothing, and still removes a slow leader before the next burst. So the old rule now holds only for a quiet group. One with runs, or with an entry in the last 0.5 s,
+also needs a ratio of the means of 2.4, and a contest of 3 s. Medians vary too much for that margin: syncs differ by 50%. Whether a hospital has runs follows from padded times, so the hub learns nothing from the choice.
+
+All 80 simulated leaders that are three times slower still hand over within 5 s, under writes. In a model with bursts of 4 s every 10 s, and a leader that loses time in 6 rounds of 10 and is twice as slow on average,
+6 of 30 handovers fell in a burst before, and none after. **The number of handovers stayed 30.** The model is a guess at those machines, where the rule has not been measured.

@@ -57,6 +57,29 @@ def test_a_leader_that_is_three_times_slower_hands_over_once(member_count, part)
     assert 2 <= min(durations) <= max(durations) <= 5, sorted(durations)
 
 
+@pytest.mark.parametrize("has_writes", [False, True])
+def test_a_leader_that_is_twice_as_slow_hands_over_only_between_runs(has_writes):
+    scenario = start_scenario(mean_interval_seconds=0.2 if has_writes else 5)
+    leader = scenario.replicas[0]
+    leader.node.core.speeds.has_work = lambda: not has_writes
+    slow_down(leader, "processor", 2.2)
+    scenario.run_for(50)
+    assert not count_transfers(scenario)
+    leader.node.core.speeds.has_work = lambda: False
+    scenario.workload.is_running = False
+    scenario.run_for(25)
+    assert count_transfers(scenario) == 1
+
+
+def test_a_burst_that_slows_its_leader_for_three_seconds_keeps_it():
+    scenario = start_scenario(mean_interval_seconds=0.2)
+    terms, leader = get_terms(scenario), scenario.replicas[0]
+    for _ in range(20):
+        for leader.sync_seconds, seconds in ((0.1, 2.8), (0.01, 7)):
+            scenario.run_for(seconds)
+    assert get_terms(scenario) == terms
+
+
 def test_the_successor_is_a_fast_follower():
     scenario = start_scenario(5)
     leader, *slow_followers, fast_follower = scenario.replicas
@@ -148,7 +171,11 @@ def test_an_idle_group_stops_measuring():
 
 def test_transfers_during_random_faults_violate_nothing():
     with mock.patch.multiple(
-        speed_comparison, _TRANSFER_SCORE=2, _MIN_CONTEST_SECONDS=0, _MIN_BACKOFF_SECONDS=0.5
+        speed_comparison,
+        _TRANSFER_SCORE=2,
+        _MIN_CONTEST_SECONDS=0,
+        _MIN_BUSY_CONTEST_SECONDS=0,
+        _MIN_BACKOFF_SECONDS=0.5,
     ):
         transfer_count = sum(run_seed(seed, True)["slow leader"] for seed in range(40))
     assert transfer_count >= 5

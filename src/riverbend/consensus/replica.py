@@ -80,6 +80,8 @@ class Replica:
         self.on_restored: Callable[[], None] | None = None
         # Returns whether a scan may have run on this machine since the given monotonic time.
         self.has_scanned_since: Callable[[float], bool] = lambda _: False
+        # Returns whether a new leader would have to repeat work of this one.
+        self.has_work: Callable[[], bool] = lambda: False
         self._config = config
         self._state_machine = state_machine
         witness = Witness(Path(config.witness_directory), config.group, config.name)
@@ -151,6 +153,7 @@ class Replica:
             self._storage.log.sync_timer, request_sync, lambda start: self.has_scanned_since(start)
         )
         self._node.core.speeds.is_enabled = True
+        self._node.core.speeds.has_work = lambda: self.has_work()
         self._is_running = True
         self._advance_clock()
         self._flush()

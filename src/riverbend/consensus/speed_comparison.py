@@ -8,6 +8,7 @@ favours each replica equally often, moves no leader. See journal/slow-leaders.md
 import itertools
 import math
 import statistics
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from riverbend.consensus import messages
@@ -25,6 +26,9 @@ _SCREENING_FACTOR, _CLEAR_FACTOR = 1.5, 2.0
 # A win adds 1 to a follower's score, a tie subtracts this, and a defeat ends its contest.
 _TIE_PENALTY = 0.5
 _TRANSFER_SCORE, _MIN_CONTEST_SECONDS, _MAX_CONTEST_SECONDS = 15, 2.0, 20.0
+# A handover repeats the work in progress. So a group that has work, or has appended an entry within
+# the first time, needs this ratio of the mean durations, and a contest that outlasts a burst.
+_QUIET_SECONDS, _BUSY_FACTOR, _MIN_BUSY_CONTEST_SECONDS = 0.5, 2.4, 3.0
 # A replica that has handed over is no successor for the first time, doubling up to the second.
 _MIN_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS = 30.0, 3600.0
 # Seconds by part.
@@ -65,9 +69,16 @@ class _Contest:
         if _is_faster(leader, follower, self.part, _CLEAR_FACTOR):
             self.score = 0
 
-    def is_decided(self, now: float) -> bool:
-        is_long = now >= self.start_time + _MIN_CONTEST_SECONDS
-        return is_long and self.has_won_round and self.score >= _TRANSFER_SCORE
+    def is_decided(self, now: float, is_busy: bool) -> bool:
+        min_seconds = _MIN_BUSY_CONTEST_SECONDS if is_busy else _MIN_CONTEST_SECONDS
+        if now < self.start_time + min_seconds:
+            return False
+        leader_seconds, follower_seconds = (
+            sum(item[self.part] for item in rounds)
+            for rounds in (self.leader_rounds, self.follower_rounds)
+        )
+        is_worthwhile = not is_busy or leader_seconds >= _BUSY_FACTOR * follower_seconds
+        return is_worthwhile and self.has_won_round and self.score >= _TRANSFER_SCORE
 
     def is_follower_slower_otherwise(self) -> bool:
         medians = _compute_medians(self.leader_rounds), _compute_medians(self.follower_rounds)
@@ -80,6 +91,8 @@ class SpeedComparison:
     def __init__(self, core: RaftState) -> None:
         # The driver sets this if it measures.
         self.is_enabled = False
+        # Tells whether the leader has work that no entry shows yet.
+        self.has_work: Callable[[], bool] = lambda: False
         # What the driver should measure, and pass to send_report. ConsensusNode clears it.
         self.probe: messages.SpeedProbe | None = None
         # The last successor and what it was faster in. The driver logs and clears it.
@@ -148,6 +161,7 @@ class SpeedComparison:
         own_speed = self._reports.get(core.name)
         # Noise would otherwise keep one contest or another going.
         may_start = now >= self._start_time
+        is_busy = now < self._append_time + _QUIET_SECONDS or self.has_work()
         for name, part in itertools.product(follower_names, _MARGINS_SECONDS):
             if not own_speed or not (speed := self._reports.get(name)):
                 continue
@@ -161,9 +175,10 @@ class SpeedComparison:
                 contest = _Contest(part, now)
             if not contest or contest.score <= 0:
                 continue
-            if not contest.is_decided(now) and now < contest.start_time + _MAX_CONTEST_SECONDS:
+            is_decided = contest.is_decided(now, is_busy)
+            if not is_decided and now < contest.start_time + _MAX_CONTEST_SECONDS:
                 self._contests[name, part] = contest
-            elif contest.is_decided(now) and not contest.is_follower_slower_otherwise():
+            elif is_decided and not contest.is_follower_slower_otherwise():
                 self.outcome = {"successor": name, "slow_part": part}
                 self.start_backoff()
                 return name

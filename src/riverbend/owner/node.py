@@ -88,6 +88,7 @@ class OwnerNode(Node):
         self.replica.has_scanned_since = self.workers.may_have_worked_since
         witness = Witness(Path(config.witness_directory), f"{config.group}:sent", config.name)
         self.debit_queue = DebitQueue(self.state, self.replica, Sender(witness))
+        self.replica.has_work = self.debit_queue.has_runs
         defer_command = self.debit_queue.defer_command
         gate = RoundGate(self.workers)
         fields = self.state, defer_command, code, self.workers, self.peers, self.snapshots

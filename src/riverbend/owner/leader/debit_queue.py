@@ -117,6 +117,10 @@ class DebitQueue:
     def _has_holds(self) -> bool:
         return bool(self._holds.items or self._early_holds)
 
+    def has_runs(self) -> bool:
+        """Tell whether a run awaits its hold or its verdict. Both follow the padded time."""
+        return self.expects_holds or bool(self._state.debits.outbox)
+
     def is_window_full(self) -> bool:
         """Tell whether a hold waits for room in an escrow window."""
         return bool(self._blocking_holds)
@@ -131,7 +135,7 @@ class DebitQueue:
     def start_session(self, session_id: bytes) -> None:
         """Drop the replies to an earlier session, whose positions may be of another history."""
         self._session_id, self._receipted_position = session_id, 0
-        self.verdicts, self.run_records = {}, {}
+        self.verdicts, self.run_records, self.expects_holds = {}, {}, False
         self.window = EscrowWindow(self._state)
 
     def add_verdicts(self, verdicts: dict[int, bool], position: int, is_urgent: bool) -> None:
