@@ -8,12 +8,13 @@ from riverbend.importing.importer import import_files
 from riverbend.model.schema import load_schema
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.writer import write_snapshot
+from riverbend.system.errors import InvalidRequestError
 
 
 @pytest.fixture(scope="module")
 def query_omop(tmp_path_factory):
     directory, schema = tmp_path_factory.mktemp("omop"), load_schema("omop")
-    snapshot = open_snapshot(directory / create_synthetic_snapshot(schema, 200_000, 3, directory))
+    snapshot = open_snapshot(directory / create_synthetic_snapshot(schema, 390_000, 3, directory))
     snapshot.verify()
     with duckdb.connect(config={"threads": 1}) as connection:
         for table in schema.tables:
@@ -64,5 +65,76 @@ def test_export_under_the_aliases_gives_the_same_snapshot(tmp_path, name):
     report = import_files([tmp_path / "export"], schema, tmp_path)
     assert (report.row_count, report.snapshot_id) == (
         3_000,
-        write_snapshot(batches, schema, tmp_path),
+        write_snapshot(batches, schema.select_tables(batches), tmp_path),
     )
+
+
+@pytest.mark.parametrize(
+    ("domain", "table", "prefix"),
+    [("condition", "condition_occurrence", "condition"), ("drug", *["drug_exposure"] * 2)],
+)
+def test_synthetic_eras_merge_events_within_30_days(query_omop, domain, table, prefix):
+    expected = query_omop(
+        f"""WITH events AS (
+                SELECT person_id, {domain}_concept_id AS concept, {table}_id AS id,
+                    {prefix}_start_date AS start, coalesce({prefix}_end_date, start + 1) AS stop
+                FROM {table}
+            ), marked AS (
+                SELECT *, coalesce(start > 30 + max(stop) OVER (
+                    PARTITION BY person_id, concept ORDER BY start, id
+                    ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING), true) AS is_first
+                FROM events
+            ), numbered AS (
+                SELECT *, count_if(is_first) OVER (
+                    PARTITION BY person_id, concept ORDER BY start, id) AS era
+                FROM marked
+            )
+            SELECT person_id, concept, min(start), max(stop), count(*)
+            FROM numbered GROUP BY person_id, concept, era"""
+    )
+    actual = query_omop(
+        f"""SELECT person_id, {domain}_concept_id, {domain}_era_start_date, {domain}_era_end_date,
+                {table}_count FROM {domain}_era"""
+    )
+    # The row count cuts off the last patient of each of the three blocks.
+    assert len({row[0] for row in set(actual) ^ set(expected)}) <= 3
+    assert sum(row[-1] > 1 for row in actual) > 100
+
+
+def write_required_tables(directory):
+    schema = load_schema("omop")
+    schema = schema.select_tables([table.table for table in schema.tables if not table.optional])
+    directory.mkdir()
+    for table in schema.tables:
+        rows = pa.Table.from_batches(generate_batches(schema, 500, 0, table=table.table))
+        pyarrow.csv.write_csv(rows, directory / f"{table.table}.csv")
+    return schema
+
+
+def test_dataset_lacks_an_optional_table_without_a_file(tmp_path):
+    required = write_required_tables(tmp_path / "export")
+    report = import_files([tmp_path / "export"], load_schema("omop"), tmp_path)
+    assert len(required.tables) == 9
+    assert open_snapshot(tmp_path / report.snapshot_id).schema == required
+    assert report.snapshot_id == import_files([tmp_path / "export"], required, tmp_path).snapshot_id
+    assert any("drug_era" in note and "the dataset lacks them" in note for note in report.notes)
+
+
+def test_an_optional_table_is_required_once_the_dataset_has_it(tmp_path):
+    write_required_tables(export := tmp_path / "export")
+    (export / "drug_era.csv").write_text(
+        "drug_era_id,person_id,drug_concept_id,drug_era_start_date,drug_era_end_date,"
+        "drug_exposure_count,gap_days\n1,1,1503297,2020-01-01,2020-03-01,2,0\n"
+    )
+    report = import_files([export], load_schema("omop"), tmp_path)
+    assert len(report.table_row_counts) == 10 and report.table_row_counts["drug_era"] == 1
+    (export / "drug_era.csv").unlink()
+    with pytest.raises(InvalidRequestError, match="the table drug_era needs a file"):
+        import_files([export], open_snapshot(tmp_path / report.snapshot_id).schema, tmp_path)
+
+
+def test_numbered_part_of_an_optional_table_is_refused(tmp_path):
+    write_required_tables(tmp_path / "export")
+    (tmp_path / "export/drug_era_1.csv").write_text("person_id\n")
+    with pytest.raises(InvalidRequestError, match="the table drug_era needs a file"):
+        import_files([tmp_path / "export"], load_schema("omop"), tmp_path)

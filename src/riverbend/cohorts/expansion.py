@@ -13,6 +13,7 @@ from riverbend.cohorts.concept_sets import (
     expand_concept_sets,
 )
 from riverbend.cohorts.conversion import load_cohort
+from riverbend.cohorts.reference_tables import embed_vocabulary_rows
 from riverbend.cohorts.vocabulary import Vocabulary, open_vocabulary
 from riverbend.model.request_file import (
     RequestDraft,
@@ -21,8 +22,10 @@ from riverbend.model.request_file import (
     format_named_tables,
     load_request_draft,
     parse_table,
+    validate_draft,
 )
 from riverbend.model.scalars import parse_boolean
+from riverbend.model.schema import Schema
 from riverbend.model.statistic import check_table_name
 from riverbend.system.errors import InvalidRequestError, prefix_errors
 from riverbend.system.text import escape_for_terminal, quote_value
@@ -30,15 +33,37 @@ from riverbend.system.text import escape_for_terminal, quote_value
 
 def load_expanded_draft(source: RequestSource) -> RequestDraft:
     """Return the draft of a request that may name files. A dict's paths start at the cwd."""
-    return load_request_draft(source, _expand_files)
+    return RequestLoader().load_draft(source)
 
 
-def _expand_files(source: Mapping[str, object], directory: Path) -> Mapping[str, object]:
-    """Return the request without any path. Its paths are relative to directory."""
-    request = parse_table(source, "the request")
-    location = request.pop("vocabulary", None)
-    vocabulary_path = None if location is None else _parse_path(location, "vocabulary")
-    vocabulary = open_vocabulary(vocabulary_path, directory)
+class RequestLoader:
+    """Loads one request in two steps, since the second needs the schema of its datasets."""
+
+    _vocabulary: Vocabulary | None = None
+
+    def load_draft(self, source: RequestSource) -> RequestDraft:
+        """Return the draft with the content of its code lists and cohorts."""
+        return load_request_draft(source, self._expand_source)
+
+    def embed_vocabulary(self, draft: RequestDraft, schema: Schema) -> RequestDraft:
+        """Return the loaded draft with the rows that its SQL needs of the vocabulary's tables."""
+        statistic = embed_vocabulary_rows(draft.statistic, schema, self._vocabulary)
+        if statistic is not draft.statistic:
+            validate_draft(draft := replace(draft, statistic=statistic))
+        return draft
+
+    def _expand_source(self, source: Mapping[str, object], directory: Path) -> Mapping[str, object]:
+        request = parse_table(source, "the request")
+        location = request.pop("vocabulary", None)
+        path = None if location is None else _parse_path(location, "vocabulary")
+        self._vocabulary = open_vocabulary(path, directory)
+        return _expand_files(request, directory, self._vocabulary)
+
+
+def _expand_files(
+    request: dict[str, object], directory: Path, vocabulary: Vocabulary | None
+) -> Mapping[str, object]:
+    """Return request without any path. Its paths are relative to directory."""
     code_lists = parse_table(request.get("code_lists", {}), "code_lists")
     code_lists |= _expand_code_lists(code_lists, directory, vocabulary)
     cohorts = parse_table(request.get("cohorts", {}), "cohorts")

@@ -17,6 +17,18 @@ VOCABULARY_VARIABLE = "RIVERBEND_VOCABULARY"
 # The concepts of the synthetic data. A directory of this name takes precedence.
 SYNTHETIC_NAME = "synthetic"
 SYNTHETIC_DIRECTORY = Path(__file__).parent / "synthetic_vocabulary"
+TABLE_NAMES = (
+    "concept",
+    "concept_ancestor",
+    "concept_class",
+    "concept_relationship",
+    "concept_synonym",
+    "domain",
+    "drug_strength",
+    "relationship",
+    "source_to_concept_map",
+    "vocabulary",
+)
 MISSING_VOCABULARY_ADVICE = (
     f'set vocabulary = "DIRECTORY" in the request file, or {VOCABULARY_VARIABLE}'
 )
@@ -49,6 +61,10 @@ class Vocabulary:
                 connection = database.cursor()
                 for name in table_names:
                     self._open_table(connection, name).create_view(name)
+                # sql can hold a part of a request, which must not embed any other file.
+                paths = [str(path.absolute()) for path in map(self._find_file, table_names)]
+                connection.execute("SET allowed_paths = ?", [[*paths, *map(glob.escape, paths)]])
+                connection.execute("SET enable_external_access = false")
                 return connection.execute(sql, parameters).fetchall()
         except (duckdb.Error, OSError, ValueError, InvalidRequestError) as error:
             raise self._build_error(error) from None

@@ -40,6 +40,7 @@ def list_table_files(
 ) -> tuple[dict[str, list[DataFile]], list[str]]:
     """Return the files of each table of schema, and a note on those that belong to none.
 
+    An optional table without a file has no entry.
     has_columns returns whether a file has the columns of schema, if that is a single table.
     """
     entries = list(map(Path, paths))
@@ -60,15 +61,16 @@ def list_table_files(
     if not (schema.tables or has_own_entry):
         return {schema.table: _list_data_files(paths)}, []
     for name, table_entries in matches.items():
+        # Ignoring person_2.csv would lose rows, and reading person.csv.bak would double them.
+        parts = [e for e in others if re.match(rf"(?i){name}[\W_]*(part[\W_]*)?\d", e.name)]
+        if schema.get_table(name).optional and not (table_entries or parts):
+            continue
         if not table_entries:
             raise InvalidRequestError(
                 f"{', '.join(map(str, paths))}: the table {name} needs a file such as {name}.csv "
                 f"or {name}.parquet, or a directory {name}. For an empty table, give only a header."
             )
-        # Ignoring person_2.csv would lose rows, and reading person.csv.bak would double them.
-        table_entries += [
-            e for e in others if re.match(rf"(?i){name}[\W_]*(part[\W_]*)?\d", e.name)
-        ]
+        table_entries += parts
         if not schema.tables:
             table_entries += [e for e in others if _may_hold_table(e, name, has_columns)]
         if len(table_entries) > 1:
@@ -80,7 +82,7 @@ def list_table_files(
     if others and not is_export:
         raise InvalidRequestError(f"{schema.name} has no table for {ignored_names}")
     notes = [f"{paths[0]}: the schema has no table for {ignored_names}"] if others else []
-    return {name: _list_data_files(table_entries) for name, table_entries in matches.items()}, notes
+    return {name: _list_data_files(items) for name, items in matches.items() if items}, notes
 
 
 def _may_hold_table(entry: Path, name: str, has_columns: Callable[[DataFile], bool]) -> bool:

@@ -90,6 +90,9 @@ def import_files(
     files, notes = list_table_files(
         paths, schema, lambda file: has_table_columns(file, schema, mapping.select_table(schema))
     )
+    if absent_names := [table.table for table in schema.tables if table.table not in files]:
+        notes.append(f"there is no file for {', '.join(absent_names)}, so the dataset lacks them")
+    schema = schema.select_tables(files)
     readers = {
         name: TableReader(files[name], table, mapping.select_table(table), on_invalid == "skip")
         for name, table in ((table.table, table) for table in schema.list_tables())

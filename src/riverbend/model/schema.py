@@ -8,6 +8,7 @@ import datetime
 import functools
 import os
 import re
+from collections.abc import Collection
 from decimal import Decimal
 from pathlib import Path
 from typing import Any, Literal
@@ -136,6 +137,8 @@ class Schema(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     compares_identifiers: bool = True
     # What the operator gave, if the rows refuted one of its keys. The next import starts from it.
     declared_schema: "Schema | None" = None
+    # Whether an import may lack this table, in which case the dataset has no such table.
+    optional: bool = False
 
     @property
     def name(self) -> str:
@@ -145,6 +148,15 @@ class Schema(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     def list_tables(self) -> "tuple[Schema, ...]":
         """Return the dataset's tables, each as a schema of one table."""
         return self.tables or (self,)
+
+    def select_tables(self, names: Collection[str]) -> "Schema":
+        """Return the schema with only the tables in names, of which none is optional any more.
+
+        So a later export that has lost a file is refused, and does not remove its table.
+        """
+        replace = msgspec.structs.replace
+        tables = (replace(table, optional=False) for table in self.tables if table.table in names)
+        return replace(self, tables=tuple(tables))
 
     def get_patient_row_limit(self) -> int:
         """Return the most rows that one patient can have in this table, in any valid snapshot."""
@@ -199,6 +211,7 @@ class _TableDeclaration(msgspec.Struct, forbid_unknown_fields=True, kw_only=True
     one_row_per_patient: bool = False
     patient_row_limit: int | None = None
     tie_order: tuple[str, ...] = ()
+    optional: bool = False
 
 
 class _SchemaFile(_TableDeclaration, kw_only=True):
@@ -242,6 +255,7 @@ def _parse_table(name: str, privacy_unit: str, declaration: _TableDeclaration) -
         one_row_per_patient=declaration.one_row_per_patient,
         patient_row_limit=declaration.patient_row_limit,
         tie_order=declaration.tie_order,
+        optional=declaration.optional,
     )
 
 
@@ -249,6 +263,8 @@ def _parse_table(name: str, privacy_unit: str, declaration: _TableDeclaration) -
 def validate_schema(schema: Schema) -> None:
     """Raise InvalidRequestError unless schema, which may come from the network, is consistent."""
     _validate_name("dataset" if schema.tables else "table", schema.name)
+    if all(table.optional for table in schema.list_tables()):
+        raise InvalidRequestError("a schema needs at least one table that is not optional")
     if not schema.tables:
         _validate_table(schema)
         return

@@ -5,7 +5,7 @@ death, within the observation period. Codes without a listed concept get local c
 """
 
 import functools
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -13,6 +13,7 @@ from riverbend.model.schema import SCHEMA_DIRECTORY, Schema, load_schema
 from riverbend.storage.arrow_columns import Array
 from riverbend.storage.months import to_months
 from riverbend.synthetic.columns import GeneratedColumn, GeneratedTable, Patients
+from riverbend.synthetic.eras import Eras, build_eras
 from riverbend.synthetic.hospital import DIED
 
 # OMOP reserves the ids from here on for concepts outside its vocabularies.
@@ -84,18 +85,27 @@ class OmopGenerator:
 
     def generate_table(self, table: Schema) -> GeneratedTable | None:
         """Return the columns that table declares as omop does, or None if it is no such table."""
-        generate = {
+        generators: dict[str, Callable[[], GeneratedTable]] = {
             "person": self._generate_persons,
             "observation_period": self._generate_periods,
             "visit_occurrence": self._generate_visits,
             "condition_occurrence": self._generate_conditions,
-            "drug_exposure": self._generate_drugs,
+            "drug_exposure": lambda: self._drug_exposures,
             "procedure_occurrence": self._generate_procedures,
             "measurement": self._generate_measurements,
             "observation": self._generate_observations,
             "death": self._generate_deaths,
-        }.get(table.table)
-        if generate is None:
+            "visit_detail": self._generate_visit_details,
+            "device_exposure": self._generate_devices,
+            "specimen": functools.partial(self._generate_dates, "specimen_date", 0.05),
+            "note": functools.partial(self._generate_dates, "note_date", 0.05),
+            "payer_plan_period": self._generate_plan_periods,
+            "condition_era": self._generate_condition_eras,
+            "drug_era": self._generate_drug_eras,
+            "dose_era": self._generate_dose_eras,
+            "episode": self._generate_episodes,
+        }
+        if table.table not in generators:
             return None
         shipped = _get_omop_table(table.table)
         if table.one_row_per_patient and table.table not in (
@@ -106,7 +116,7 @@ class OmopGenerator:
             return None
         names = {column.name for column in table.columns if column in shipped.columns}
         indexed_names = {index.column for index in table.indexes}
-        generated = generate()
+        generated = generators[table.table]()
         columns = {
             name: column
             for name, column in generated.columns.items()
@@ -169,7 +179,8 @@ class OmopGenerator:
         }
         return GeneratedTable(np.arange(self._patients.row_count), columns)
 
-    def _generate_drugs(self) -> GeneratedTable:
+    @functools.cached_property
+    def _drug_exposures(self) -> GeneratedTable:
         choices = np.full((len(self._diagnoses.dictionary), _PREFERENCE_COUNT), -1)
         for index, code in enumerate(map(str, self._diagnoses.dictionary)):
             if drugs := _CONDITIONS.get(code[:3], (0, ()))[1]:
@@ -236,6 +247,70 @@ class OmopGenerator:
             "cause_source_value": self._diagnoses.take_rows(rows),
         }
         return GeneratedTable(rows, columns)
+
+    def _generate_dates(self, column_name: str, probability: float) -> GeneratedTable:
+        rows = np.flatnonzero(self._random.random(self._patients.row_count) < probability)
+        return GeneratedTable(rows, {column_name: GeneratedColumn(self._days[rows])})
+
+    def _generate_stays(self, table_name: str, min_day_count: int) -> GeneratedTable:
+        rows = np.flatnonzero(self._end_days - self._days >= min_day_count)
+        columns = {
+            f"{table_name}_start_date": GeneratedColumn(self._days[rows]),
+            f"{table_name}_end_date": GeneratedColumn(self._end_days[rows]),
+            "visit_occurrence_id": GeneratedColumn(self._visit_ids[rows]),
+        }
+        return GeneratedTable(rows, columns)
+
+    def _generate_visit_details(self) -> GeneratedTable:
+        return self._generate_stays("visit_detail", 1)
+
+    def _generate_devices(self) -> GeneratedTable:
+        return self._generate_stays("device_exposure", 5)
+
+    def _generate_episodes(self) -> GeneratedTable:
+        table = self._generate_stays("episode", 7)
+        table.columns["episode_object_concept_id"] = self._map_diagnoses().take_rows(table.visits)
+        return table
+
+    def _generate_plan_periods(self) -> GeneratedTable:
+        first_rows, last_rows = self._patients.first_rows, self._patients.last_rows
+        columns = {
+            "payer_plan_period_start_date": GeneratedColumn(self._days[first_rows]),
+            "payer_plan_period_end_date": GeneratedColumn(self._end_days[last_rows]),
+        }
+        return GeneratedTable(first_rows, columns)
+
+    def _generate_condition_eras(self) -> GeneratedTable:
+        concepts, visits = self._map_diagnoses(), np.arange(self._patients.row_count)
+        # A condition without an end date lasts one day.
+        end_days = np.maximum(self._end_days, self._days + 1)
+        eras = build_eras(self._patients, visits, concepts, self._days, end_days)
+        columns = eras.get_date_columns("condition_era")
+        columns["condition_concept_id"] = eras.concepts
+        columns["condition_occurrence_count"] = GeneratedColumn(eras.event_counts)
+        return GeneratedTable(eras.visits, columns)
+
+    @functools.cached_property
+    def _drug_eras(self) -> Eras:
+        visits, columns = self._drug_exposures.visits, self._drug_exposures.columns
+        days = self._days[visits], columns["drug_exposure_end_date"].values
+        return build_eras(self._patients, visits, columns["drug_concept_id"], *days)
+
+    def _generate_drug_eras(self) -> GeneratedTable:
+        eras = self._drug_eras
+        columns = eras.get_date_columns("drug_era")
+        columns["drug_concept_id"] = eras.concepts
+        columns["drug_exposure_count"] = GeneratedColumn(eras.event_counts)
+        columns["gap_days"] = GeneratedColumn(eras.gap_day_counts)
+        return GeneratedTable(eras.visits, columns)
+
+    def _generate_dose_eras(self) -> GeneratedTable:
+        eras = self._drug_eras
+        columns = eras.get_date_columns("dose_era")
+        columns["drug_concept_id"] = eras.concepts
+        doses = self._random.choice([5_000, 10_000, 20_000, 40_000], len(eras.visits))
+        columns["dose_value"] = GeneratedColumn(doses)
+        return GeneratedTable(eras.visits, columns)
 
 
 @functools.cache

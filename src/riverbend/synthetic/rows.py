@@ -45,7 +45,8 @@ def generate_columns(
     random = np.random.default_rng([seed, variant, rows.start])
     hospital = draw_hospital(seed, variant)
     sizes = hospital.median_visit_count, hospital.visit_count_sigma
-    visit_count = -(-len(rows) * 2 // (len(schema.list_tables()) + 1))
+    required_table_count = sum(not table.optional for table in schema.list_tables())
+    visit_count = -(-len(rows) * 2 // (required_table_count + 1))
     while True:
         patients = Patients(random, visit_count, *((1, 0) if schema.one_row_per_patient else sizes))
         visits = VisitGenerator(hospital, patients, random).generate_columns()

@@ -14,6 +14,7 @@ from riverbend.model.expressions import (
     Column,
     Constant,
     Expression,
+    Operation,
     Parameter,
     Value,
     decode_value,
@@ -250,6 +251,9 @@ def list_constant_rows(compilation: Compilation, relation: Relation) -> list[Con
             rows = [
                 ConstantRow(dict(zip(relation.columns, row, strict=True))) for row in relation.rows
             ]
+        case Filter(Join(kind="inner") as join):
+            condition = build.make_condition(join.condition, relation.condition)
+            rows = list_constant_rows(compilation, Join("inner", join.left, join.right, condition))
         case Filter():
             inputs = list_constant_rows(compilation, relation.input)
             rows = [filter_row(row, relation.condition) for row in inputs]
@@ -270,8 +274,7 @@ def list_constant_rows(compilation: Compilation, relation: Relation) -> list[Con
             sides = [
                 list_constant_rows(compilation, side) for side in (relation.left, relation.right)
             ]
-            _check_row_count(len(sides[0]) * len(sides[1]))
-            for left, right in itertools.product(*sides):
+            for left, right in _pair_constant_rows(relation.condition, *sides):
                 condition = build.make_and(left.condition, right.condition)
                 pair = ConstantRow(left.values | right.values, condition)
                 rows.append(filter_row(pair, relation.condition))
@@ -287,6 +290,29 @@ _UNSUPPORTED_CONSTANT_TABLE = (
     "a constant table that is joined with patients' rows cannot use aggregates, windows, outer "
     "joins, or DISTINCT over computed values; list its rows with VALUES"
 )
+
+
+def _pair_constant_rows(
+    condition: Expression | None, left: list[ConstantRow], right: list[ConstantRow]
+) -> list[tuple[ConstantRow, ConstantRow]]:
+    """Return the pairs of rows, without those that an equality of integers in `condition` fails."""
+
+    def has_integers(rows: list[ConstantRow], column: Expression) -> bool:
+        return column.type == INTEGER and all(type(r.values.get(column)) is Constant for r in rows)
+
+    keys = [
+        (first, second)
+        for test in build.split_connective("and", condition)
+        if isinstance(test, Operation) and test.operator == "equal"
+        for first, second in itertools.permutations(test.arguments)
+        if has_integers(left, first) and has_integers(right, second)
+    ]
+    groups: dict[tuple[Expression, ...], list[ConstantRow]] = {}
+    for row in right:
+        groups.setdefault(tuple(row.values[key] for _, key in keys), []).append(row)
+    matches = [groups.get(tuple(row.values[key] for key, _ in keys), []) for row in left]
+    _check_row_count(sum(map(len, matches)))
+    return [(row, other) for row, others in zip(left, matches, strict=True) for other in others]
 
 
 def _list_distinct_rows(group: Group, rows: list[ConstantRow]) -> list[ConstantRow]:
