@@ -109,7 +109,9 @@ class ScriptedOwner:
             self._session,
             with_closures=True,
         )
-        return await self._call_hub(pull)
+        work = await self._call_hub(pull)
+        assert work
+        return work
 
     async def publish_dataset(self, schema: Schema) -> None:
         """Report the hospital's dataset."""

@@ -111,7 +111,7 @@ def test_a_round_trip_above_the_first_timeout_is_measured(link):
     async def send_pulls():
         for _ in range(4):
             with contextlib.suppress(UnavailableError):
-                await pulls._send_pull(0)
+                await pulls._send_pull()
 
     link.client.call, pulls = call_hub, PullStream(link, 1, 0, None)
     for round_trip_seconds in (9, 0.01):

@@ -46,7 +46,17 @@ class NarrowLink:
     async def _call_hub(self, call_hub, locks, call, *arguments):
         self.calls.append(call)
         await self._transfer_message(locks[0], call)
-        reply = await call_hub(call, *arguments)
+        transfers, on_interim = [], arguments[-1]
+
+        async def transfer_interim_reply(reply):
+            await self._transfer_message(locks[1], reply)
+            on_interim(reply)
+
+        def start_transfer(reply):
+            transfers.append(asyncio.create_task(transfer_interim_reply(reply)))
+
+        reply = await call_hub(call, *arguments[:-1], on_interim and start_transfer)
+        await asyncio.gather(*transfers)
         if isinstance(call, Report) and any(answer.upload_key for answer in call.answers):
             await asyncio.sleep(self.key_delay_seconds)
         await self._transfer_message(locks[1], reply)

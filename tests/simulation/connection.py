@@ -2,14 +2,19 @@
 
 As with TCP, a partition delays a frame, and a frame that is lost for good resets its connection.
 Unlike TCP, frames are reordered and duplicated, and they outlive their sender, as they can when a
-hedged call waits in another replica.
+hedged call waits in another replica. Only the replies to one streamed call keep their order.
 """
 
+import collections
 from types import SimpleNamespace
 
 from riverbend.system.errors import RiverbendError, UnavailableError
 
 _MEAN_RETRANSMISSION_SECONDS = 0.4
+
+
+class InterimBody(bytes):
+    """The body of an interim reply."""
 
 
 class SimulatedConnection:
@@ -23,7 +28,11 @@ class SimulatedConnection:
         self._simulation = client.simulation
         self.creation_time = server.time()
         self._gateway_end = server.accept_connection(self, identity)
-        self._futures = {}
+        self._futures, self._interim_handlers = {}, {}
+        # By call id: the interim replies that were sent and have not arrived, and the replies that
+        # have overtaken one of those.
+        self._sent_bodies = collections.defaultdict(list)
+        self._early_replies = collections.defaultdict(list)
         self._last_call_id = 0
         self._last_progress_time = 0.0
 
@@ -39,7 +48,7 @@ class SimulatedConnection:
         """The reply is empty: owners get the revocation list from their pulls."""
         return self.call(None)
 
-    def call(self, body):
+    def call(self, body, on_interim=None):
         future = self._client.create_future()
         if self.is_closed:
             future.set_exception(UnavailableError("the connection was closed"))
@@ -48,6 +57,7 @@ class SimulatedConnection:
             self._last_progress_time = self._simulation.now
         self._last_call_id += 1
         self._futures[self._last_call_id] = future
+        self._interim_handlers[self._last_call_id] = on_interim
         self._client.call_soon(self._send_call, self._last_call_id, body)
         return future
 
@@ -55,6 +65,11 @@ class SimulatedConnection:
         self._server.call_soon(self._send_reply, call_id, body)
 
     reply_error = reply
+
+    def send_interim_reply(self, call_id, body):
+        self._simulation.path_counts["interim reply"] += 1
+        self._sent_bodies[call_id].append(body := InterimBody(body))
+        self._server.call_soon(self._send_reply, call_id, body)
 
     def get_silence_seconds(self):
         return self._simulation.now - self._last_progress_time if self._futures else 0.0
@@ -115,8 +130,25 @@ class SimulatedConnection:
             self.reply_error(call_id, error)
 
     def _complete_call(self, call_id, reply):
+        if (bodies := self._sent_bodies.get(call_id)) and reply is not bodies[0]:
+            self._early_replies[call_id].append(reply)
+            return
+        if bodies:
+            del bodies[0]
+        self._deliver_reply(call_id, reply)
+        early_replies = self._early_replies.pop(call_id, ())
+        for item in sorted(early_replies, key=lambda item: not isinstance(item, InterimBody)):
+            self._complete_call(call_id, item)
+
+    def _deliver_reply(self, call_id, reply):
         self._last_progress_time = self._simulation.now
-        future = self._futures.pop(call_id, None)
+        future, on_interim = self._futures.get(call_id), self._interim_handlers.get(call_id)
+        if isinstance(reply, InterimBody):
+            if future and not future.done() and on_interim:
+                on_interim(reply)
+            return
+        self._futures.pop(call_id, None)
+        self._interim_handlers.pop(call_id, None)
         if future is None or future.done():
             return
         if isinstance(reply, RiverbendError):

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from riverbend.hub.node import HubNode
 from riverbend.owner.node import OwnerNode
 from riverbend.protocol.encoding import encode
+from riverbend.protocol.hub_calls import PullWork
 from riverbend.system.configuration import HUB_GROUP, NodeConfig
 from riverbend.system.errors import UnavailableError
 from tests.simulation.connection import SimulatedConnection
@@ -124,9 +125,15 @@ class NodeProcess(Process):
         owner, envelopes = self._group_name, self._checker.envelopes
         loss_count = self._checker.losses.count_losses(owner)
         self._run_check(envelopes.observe_call, owner, self.replica, call)
-        reply = await call_hub(call, *arguments)
-        self._run_check(envelopes.observe_reply, owner, call, reply, loss_count)
-        return reply
+
+        def observe_reply(reply, on_interim=None):
+            if reply is not None:
+                self._run_check(envelopes.observe_reply, owner, call, reply, loss_count)
+            return on_interim(reply) if on_interim else reply
+
+        if isinstance(call, PullWork):
+            arguments = *arguments[:-1], partial(observe_reply, on_interim=arguments[-1])
+        return observe_reply(await call_hub(call, *arguments))
 
     def _run_check(self, check, *arguments):
         """Raise a violation outside the node, whose tasks could catch or delay it."""

@@ -173,6 +173,7 @@ class GatewayEnd:
     def __init__(self, connection, identity):
         self.peer, self.peer_certificate = identity, encode(identity)
         self.reply, self.reply_error = connection.reply, connection.reply_error
+        self.send_interim_reply = connection.send_interim_reply
         self.on_message, self.creation_time = None, connection.creation_time
 
     def limit_buffers(self):

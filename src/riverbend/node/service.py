@@ -33,6 +33,26 @@ class LargeReply(NamedTuple):
     build_reply: Callable[[], Awaitable[object]]
 
 
+# Sends an interim reply, which may be a LargeReply, and returns its byte count.
+InterimSender = Callable[[object], Awaitable[int]]
+
+
+class StreamedReply(NamedTuple):
+    """A handler's reply whose send_replies may send interim replies, and returns the final one."""
+
+    send_replies: Callable[[InterimSender], Awaitable[object]]
+
+
+async def _send_reply(
+    connection: Connection, send_body: Callable[[int, bytes], None], call_id: int, reply: object
+) -> int:
+    if isinstance(reply, LargeReply):
+        async with connection.reserve_bytes(reply.byte_count):
+            return await _send_reply(connection, send_body, call_id, await reply.build_reply())
+    send_body(call_id, body := encode(reply))
+    return len(body)
+
+
 def limit_connection(connection: Connection) -> None:
     """Bound the memory that a user's connection can take."""
     connection.limit_buffers()
@@ -102,11 +122,10 @@ class Service:
     ) -> None:
         try:
             reply = await handler(caller, call)
-            if isinstance(reply, LargeReply):
-                async with connection.reserve_bytes(reply.byte_count):
-                    connection.reply(call_id, encode(await reply.build_reply()))
-            else:
-                connection.reply(call_id, encode(reply))
+            if isinstance(reply, StreamedReply):
+                arguments = connection, connection.send_interim_reply, call_id
+                reply = await reply.send_replies(functools.partial(_send_reply, *arguments))
+            await _send_reply(connection, connection.reply, call_id, reply)
         except RiverbendError as error:
             connection.reply_error(call_id, error)
         except asyncio.CancelledError:

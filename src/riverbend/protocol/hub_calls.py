@@ -492,7 +492,7 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     deferred_runs: list[DeferredRun] = []
 
 
-class PullWork(Call[Work], frozen=True):
+class PullWork(Call[Work | None], frozen=True):
     """Wait for the owner's open runs after a sequence number. A new session starts from 0.
 
     A session that has ended gets ConflictError. One that needs a sync gets no runs until then.
@@ -515,6 +515,10 @@ class PullWork(Call[Work], frozen=True):
     min_remaining_seconds: float = 0.0
     # True adds the owner's ended runs to the reply. They end its wait if full or urgent.
     with_closures: bool = False
+    # True makes each Work an interim reply, and the final one None. The call then lasts until it
+    # has sent max_byte_count, or a pull without is_pipelined arrives, or for wait_seconds after the
+    # owner's earlier pulls have ended.
+    is_streamed: bool = False
 
 
 class Integration(msgspec.Struct, frozen=True):

@@ -12,7 +12,7 @@ from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.system.futures import discard_outcome
 from riverbend.system.timers import Timer
 from riverbend.transport.identity import Credentials
-from riverbend.transport.rpc import Connection
+from riverbend.transport.rpc import Connection, InterimHandler
 from riverbend.transport.sockets import dial
 from riverbend.transport.tls import HandshakeDeclinedError
 
@@ -173,15 +173,17 @@ class Endpoint:
             (item for item in (self._dialing, self._ping) if item and not item.done()), None
         )
 
-    def send_call(self, body: bytes) -> "asyncio.Future[bytes]":
+    def send_call(
+        self, body: bytes, on_interim: InterimHandler | None = None
+    ) -> "asyncio.Future[bytes]":
         """Return the future of the encoded reply. A link failure gives UnavailableError."""
         now = self._call_time = asyncio.get_running_loop().time()
         self._drain_time = max(self._drain_time, now) + len(body) / _MIN_BYTES_PER_SECOND
         # Its ping shares a TLS record with the call, so the ping's timeout must count the call.
         self.refresh_connection()
         if self._connection and not self._connection.is_closed:
-            return self._connection.call(body)
-        return asyncio.ensure_future(self._dial_and_call(body))
+            return self._connection.call(body, on_interim)
+        return asyncio.ensure_future(self._dial_and_call(body, on_interim))
 
     async def call(self, call: Call[Reply], timeout_seconds: float) -> Reply:
         """Make one attempt at a call."""
@@ -264,7 +266,7 @@ class Endpoint:
             self.start_dial()
         self._replacement_timer.reschedule_after(step_seconds)
 
-    async def _dial_and_call(self, body: bytes) -> bytes:
+    async def _dial_and_call(self, body: bytes, on_interim: InterimHandler | None) -> bytes:
         connection = self._connection
         if not connection or connection.is_closed:
             dialing = self.start_dial()
@@ -277,7 +279,7 @@ class Endpoint:
                     dialing.cancel()
             if dialing.cancelled() or not (connection := dialing.result()):
                 raise UnavailableError(f"the connection to {self.address} was closed")
-        reply = await connection.call(body)
+        reply = await connection.call(body, on_interim)
         if error := self.enforce_revocations():
             raise error
         return reply

@@ -16,6 +16,7 @@ every copy of the call, or if every attempt was refused.
 """
 
 import asyncio
+import functools
 import math
 import random
 from collections.abc import Callable, Sequence
@@ -130,10 +131,12 @@ class GroupClient:
         ping_delay_seconds: float = DEFAULT_PING_DELAY_SECONDS,
         awaits_transfer: bool = True,
         affinity: Affinity | None = None,
+        on_interim: Callable[[Reply], None] | None = None,
     ) -> Reply:
         """Return the first reply, or raise UnavailableError after timeout_seconds.
 
-        With awaits_transfer, a message that is then still being transferred is awaited.
+        With awaits_transfer, a message that is then still being transferred is awaited. on_interim
+        gets the interim replies of every attempt, so they can repeat and overlap.
         """
         loop = asyncio.get_running_loop()
         expires_at = loop.time() + timeout_seconds
@@ -159,7 +162,10 @@ class GroupClient:
                 silence = None
                 # After a refusal, the outstanding attempts get the chance to be refused too.
                 if endpoint not in attempts.values() and not (is_refused and attempts):
-                    attempts[endpoint.send_call(body)] = endpoint
+                    handler = on_interim and functools.partial(
+                        self._pass_interim_reply, endpoint, call, on_interim
+                    )
+                    attempts[endpoint.send_call(body, handler)] = endpoint
                     silence = endpoint.watch_silence(ping_delay_seconds)
                     self._start_list_check(endpoint)
                 # Two slow replicas mean overload, which a quick third attempt would multiply.
@@ -222,6 +228,21 @@ class GroupClient:
             f"{self._group} is unavailable after {timeout_seconds:g} s ({cause}); "
             "the call may still apply, and repeating it is safe"
         )
+
+    def _pass_interim_reply(
+        self, source: Endpoint, call: Call[Reply], on_interim: Callable[[Reply], None], body: bytes
+    ) -> None:
+        """Like a final reply, body waits for a second replica's revocation list."""
+        reply = call.decode_reply(body)
+
+        def pass_reply(list_check: "asyncio.Task[None]") -> None:
+            if not (list_check.cancelled() or source.enforce_revocations()):
+                on_interim(reply)
+
+        if (list_check := self._start_list_check(source)).done():
+            pass_reply(list_check)
+        else:
+            list_check.add_done_callback(pass_reply)
 
     async def maintain_connections(self) -> None:
         """Until cancelled, stay connected to two replicas, so that no call needs a handshake."""

@@ -52,6 +52,12 @@ class FrameKind(enum.IntEnum):
     HEALTH_CHECK = 6
     # The sender is still receiving a call, over a slow link.
     RECEIVING = 7
+    # A reply after which its call stays outstanding.
+    INTERIM_REPLY = 8
+
+
+# Gets the body of each interim reply to one call.
+InterimHandler = Callable[[bytes], None]
 
 
 class _Hello(msgspec.Struct):
@@ -133,6 +139,7 @@ class Connection(asyncio.Protocol):
         self._reservation_lock = asyncio.Lock()
         self._drained: asyncio.Future[None] | None = None
         self._calls: dict[int, asyncio.Future[bytes]] = {}
+        self._interim_handlers: dict[int, InterimHandler] = {}
         self._last_call_id = 0
         self._last_progress_time = 0.0
         self.close_error: RiverbendError = UnavailableError("the connection was closed")
@@ -176,9 +183,17 @@ class Connection(asyncio.Protocol):
         """Like send, but schedule no write: the caller must call flush."""
         self._output += (_HEADER.pack(len(body), 0, FrameKind.MESSAGE), body)
 
-    def call(self, body: bytes) -> "asyncio.Future[bytes]":
-        """Queue an encoded message, and return the future of the encoded reply."""
-        return self._queue_call(FrameKind.MESSAGE, body)
+    def call(
+        self, body: bytes, on_interim: InterimHandler | None = None
+    ) -> "asyncio.Future[bytes]":
+        """Queue an encoded message, and return the future of the encoded reply.
+
+        on_interim gets the interim replies until that future is done.
+        """
+        future = self._queue_call(FrameKind.MESSAGE, body)
+        if on_interim and not self.is_closed:
+            self._interim_handlers[self._last_call_id] = on_interim
+        return future
 
     def ping(self, body: bytes = b"", checks_health: bool = False) -> "asyncio.Future[bytes]":
         """Queue a ping, and return the future of its reply."""
@@ -203,6 +218,10 @@ class Connection(asyncio.Protocol):
     def reply(self, call_id: int, body: bytes) -> None:
         """Queue the encoded reply to a call."""
         self._queue_frame(call_id, FrameKind.REPLY, body)
+
+    def send_interim_reply(self, call_id: int, body: bytes) -> None:
+        """Queue an encoded reply that does not end its call."""
+        self._queue_frame(call_id, FrameKind.INTERIM_REPLY, body)
 
     def reply_error(self, call_id: int, error: RiverbendError) -> None:
         """Queue an error. With call_id 0 the peer fails all its calls and closes the stream."""
@@ -252,7 +271,7 @@ class Connection(asyncio.Protocol):
         self._input = bytearray()
         self.resume_writing()
         self.close_error = error or self.close_error
-        calls, self._calls = self._calls, {}
+        calls, self._calls, self._interim_handlers = self._calls, {}, {}
         for future in calls.values():
             complete_future(future, None, self.close_error)
         if self.on_close:
@@ -362,11 +381,15 @@ class Connection(asyncio.Protocol):
         )
         if kind == FrameKind.MESSAGE and call_id:
             self.reply_error(call_id, error)
-        elif kind == FrameKind.REPLY and (future := self._calls.pop(call_id, None)):
+        elif kind == FrameKind.REPLY and call_id in self._calls:
             # The other outstanding calls may have applied, so they must not get this refusal.
-            complete_future(future, None, error)
-        else:
+            self._finish_call(call_id, b"", error)
+        elif kind != FrameKind.INTERIM_REPLY:
             self._refuse(error)
+
+    def _finish_call(self, call_id: int, body: bytes, error: RiverbendError | None) -> None:
+        self._interim_handlers.pop(call_id, None)
+        complete_future(self._calls.pop(call_id), body, error)
 
     def _handle_frame(self, call_id: int, kind: int, body: bytes) -> None:
         try:
@@ -382,12 +405,15 @@ class Connection(asyncio.Protocol):
                 self.progress_notice_time = self._loop.time()
             elif kind == FrameKind.RECEIVING:
                 self.transfer_time = self.progress_notice_time = self._loop.time()
+            elif kind == FrameKind.INTERIM_REPLY:
+                handler = self._interim_handlers.get(call_id)
+                if handler and not self._calls[call_id].done():
+                    handler(body)
             elif kind not in (FrameKind.REPLY, FrameKind.ERROR):
                 raise InvalidRequestError(f"unexpected frame of kind {kind}")
-            elif future := self._calls.get(call_id):
+            elif call_id in self._calls:
                 error = decode_error(body) if kind == FrameKind.ERROR else None
-                del self._calls[call_id]
-                complete_future(future, body, error)
+                self._finish_call(call_id, body, error)
         except RiverbendError as error:
             if kind == FrameKind.MESSAGE and call_id and self.peer_version:
                 self.reply_error(call_id, error)

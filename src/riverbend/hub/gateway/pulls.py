@@ -1,8 +1,11 @@
 """Answers the owners' pulls from the feed."""
 
 import asyncio
+import functools
 import itertools
+import math
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import cast
 
@@ -13,6 +16,7 @@ from riverbend.hub import messages
 from riverbend.hub.gateway.closure_queue import ClosureQueue
 from riverbend.hub.link import ReplicaLink
 from riverbend.hub.state.run import Run
+from riverbend.node.service import InterimSender, StreamedReply
 from riverbend.node.waiters import Waiters
 from riverbend.protocol import hub_calls
 from riverbend.protocol.closures import DELIVERED
@@ -24,6 +28,8 @@ from riverbend.transport.identity import Identity
 
 # A stream that has had no pull for this long is dropped: its owner uses another gateway.
 _IDLE_STREAM_SECONDS = 3.0
+# A run that was streamed this shortly before a pull expires shows that the replica is not cut off.
+_RECENT_RUN_SECONDS = 0.25
 # In a backlog, a larger run is only announced. That takes about the second number of bytes.
 _MAX_BACKLOG_RUN_BYTES, _DEFERRED_RUN_BYTES = 2**11, 64
 
@@ -49,6 +55,8 @@ class _Stream:
     # True if runs is only a page of the inbox, which the feed must not extend.
     has_more_runs: bool = False
     pull_count: int = 0
+    # The pulls without is_pipelined so far. Each ends the earlier streamed ones.
+    rewind_count: int = 0
     last_pull_time: float = 0.0
     # Only the oldest outstanding pull waits for runs.
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
@@ -114,43 +122,88 @@ class PullStreams:
                 stream.has_urgent_closure = True
                 self._waiters.notify_key(owner)
 
-    async def pull_work(self, caller: Identity, call: hub_calls.PullWork) -> hub_calls.Work:
+    async def pull_work(self, caller: Identity, call: hub_calls.PullWork) -> StreamedReply:
         """Answer PullWork."""
+        return StreamedReply(functools.partial(self._send_work, caller, call))
+
+    async def _send_work(
+        self, caller: Identity, call: hub_calls.PullWork, send_interim: InterimSender
+    ) -> hub_calls.Work | None:
         owner, started_at = caller.group, self._loop.time()
+        stream = self._register_pull(owner, call)
+        rewind_count, byte_count, quiet_time = stream.rewind_count, 0, -math.inf
+
+        def is_replaced() -> bool:
+            return call.is_streamed and stream.rewind_count != rewind_count
+
+        try:
+            async with stream.lock:
+                wait_time = self._loop.time() if call.is_streamed else started_at
+                # Idle pulls expire at the same instants, so they share a wake-up and a barrier.
+                expiry_time = wait_time + call.wait_seconds - wait_time % call.wait_seconds
+                while byte_count < call.max_byte_count and not is_replaced():
+                    has_work = await self._wait_for_work(owner, call, expiry_time, is_replaced)
+                    if is_replaced() or (not has_work and expiry_time <= quiet_time):
+                        break
+                    if not has_work:
+                        # The barrier makes an owner leave a replica that is cut off.
+                        await self._link.pass_barrier()
+                    await self._link.check_caller(caller)
+                    await self._update_stream(owner, stream, call)
+                    work = self._build_work(stream, call, started_at)
+                    if not call.is_streamed:
+                        return work
+                    byte_count += await send_interim(work)
+                    if work.runs:
+                        quiet_time = self._loop.time() + _RECENT_RUN_SECONDS
+                    # The inbox's next page is read once a later pull has acknowledged this one.
+                    if stream.has_more_runs or self._loop.time() >= expiry_time or not has_work:
+                        break
+                    records = work.network_records
+                    version = records.version if records else call.records_version
+                    call = replace(call, is_pipelined=True, records_version=version)
+                return None
+        finally:
+            stream.pull_count -= 1
+            stream.last_pull_time = self._loop.time()
+
+    def _register_pull(self, owner: str, call: hub_calls.PullWork) -> _Stream:
+        """Return the stream of owner. Wake its oldest pull if call concerns that."""
         if owner not in self._streams:
             self._streams[owner] = _Stream()
         stream = self._streams[owner]
         stream.pull_count += 1
-        stream.last_pull_time = started_at
-        # Idle pulls expire at the same instants, so they share a wake-up and a barrier.
-        expiry_time = started_at + call.wait_seconds - started_at % call.wait_seconds
-        try:
-            async with stream.lock:
-                await self._update_stream(owner, stream, call)
-                while not (_has_work(stream, call) or self._find_newer_records(call)):
-                    timeout_seconds = expiry_time - self._loop.time()
-                    is_notified = stream.is_stale and timeout_seconds > 0
-                    is_notified = is_notified or await self._waiters.wait_for_key(
-                        owner, timeout_seconds
-                    )
-                    if not is_notified:
-                        # The barrier makes an owner leave a replica that is cut off.
-                        await self._link.pass_barrier()
-                    await self._update_stream(owner, stream, call)
-                    if not is_notified:
-                        break
-                await self._link.check_caller(caller)
-                await self._update_stream(owner, stream, call)
-                return self._build_work(stream, call, started_at)
-        finally:
-            stream.pull_count -= 1
+        stream.rewind_count += not call.is_pipelined
+        if stream.session == call.session:
+            stream.acknowledged_sequence = max(stream.acknowledged_sequence, call.run_sequence)
+        if stream.has_more_runs or not call.is_pipelined:
+            self._waiters.notify_key(owner)
+        return stream
+
+    async def _wait_for_work(
+        self,
+        owner: str,
+        call: hub_calls.PullWork,
+        expiry_time: float,
+        is_replaced: Callable[[], bool],
+    ) -> bool:
+        """Return False at expiry_time, and True once there is work or is_replaced()."""
+        stream = self._streams[owner]
+        while True:
+            await self._update_stream(owner, stream, call)
+            if _has_work(stream, call) or self._find_newer_records(call) or is_replaced():
+                return True
+            timeout_seconds = expiry_time - self._loop.time()
+            is_notified = stream.is_stale and timeout_seconds > 0
+            if not (is_notified or await self._waiters.wait_for_key(owner, timeout_seconds)):
+                return False
 
     async def _update_stream(self, owner: str, stream: _Stream, call: hub_calls.PullWork) -> None:
-        is_drained = stream.has_more_runs and call.run_sequence >= next(reversed(stream.runs), 0)
+        last_sequence = next(reversed(stream.runs), 0)
+        is_drained = stream.has_more_runs and stream.acknowledged_sequence >= last_sequence
         if is_drained or stream.is_stale or stream.session != call.session:
             await self._read_inbox(owner, stream, call)
-        if call.run_sequence > stream.acknowledged_sequence:
-            stream.acknowledged_sequence = call.run_sequence
+        stream.acknowledged_sequence = max(stream.acknowledged_sequence, call.run_sequence)
         for sequence in list(itertools.takewhile(stream.acknowledged_sequence.__ge__, stream.runs)):
             del stream.runs[sequence]
         sent_sequence = stream.sent_sequence if call.is_pipelined else 0

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import TypeVar
 
 from riverbend.owner.leader.link_estimator import LinkEstimator
@@ -51,7 +51,7 @@ class HubLink:
         self.get_time = asyncio.get_running_loop().time
         # The session ends when one of these fails.
         self.tasks = asyncio.TaskGroup()
-        # How many pulls, and how many reports, may be outstanding.
+        # How many of the hub's batches fit in a round trip.
         self.window_size = 1
         # Until when each run is expected to accept an envelope, by run id.
         self.expiry_times: dict[str, float] = {}
@@ -73,11 +73,12 @@ class HubLink:
         hedge_seconds: float = DEFAULT_HEDGE_SECONDS,
         max_timeout_seconds: float = math.inf,
         affinity: Affinity | None = None,
+        on_interim: Callable[[Reply], None] | None = None,
     ) -> Reply:
         """Call the hub. timeout_seconds and hedge_seconds grow with expected_seconds."""
         timeout_seconds = min(timeout_seconds + 2 * expected_seconds, max_timeout_seconds)
         durations = timeout_seconds, hedge_seconds + expected_seconds, DEFAULT_PING_DELAY_SECONDS
-        return await self.client.call(call, *durations, True, affinity)
+        return await self.client.call(call, *durations, True, affinity, on_interim)
 
     def is_narrow(self) -> bool:
         """A process that waits for a core measures a low rate too, but gets each reply at once."""
