@@ -16,6 +16,7 @@ import contextlib
 import functools
 import math
 import multiprocessing
+import os
 import shutil
 import sys
 import tempfile
@@ -25,18 +26,22 @@ from collections.abc import Iterator, Sequence
 from decimal import Decimal
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from benchmarks import hub_scripts, options
 from benchmarks.deployment import connect_user, get_row_counts
+from benchmarks.hub_steps import print_hub_steps
 from benchmarks.latency import describe_durations
 from benchmarks.machine import describe_cpu, describe_memory, sample_processes, subtract_samples
+from benchmarks.recording import enable_tracing
 from benchmarks.workload import ApprovedStatistic, Traffic, find_request_files, plan_burst
 from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.local.watchdog import Watchdog
 from riverbend.hub.admission import DEADLINE_SHARE, UNTIMED_RUN_COUNT
 from riverbend.model.request_file import MAX_RUNS
-from riverbend.system.configuration import HUB_GROUP
+from riverbend.system.configuration import HUB_GROUP, NodeConfig
 
-_START_DELAY_SECONDS = 3.0
+_START_DELAY_SECONDS, _TRACE_DELAY_SECONDS = 3.0, 0.7
 # The runs that one process prepares in a second, with their clients.
 _PREPARED_RUNS_PER_SECOND = 500
 
@@ -54,6 +59,12 @@ def _build_parser() -> argparse.ArgumentParser:
     parser.add_argument("--new-connections", action="store_true", help="one for each run")
     parser.add_argument("--processes", type=options.parse_count, default=2, help="of each script")
     parser.add_argument("--directory", type=Path, help="of a hub that is running")
+    parser.add_argument(
+        "--hub-cores",
+        type=options.parse_count,
+        help="give each node this many cores and its default gateways, and the scripts the others",
+    )
+    parser.add_argument("--trace", action="store_true", help="print the steps inside the hub")
     options.add_shard_options(parser)
     return parser
 
@@ -67,10 +78,21 @@ def run_hub(arguments: argparse.Namespace) -> Iterator[LocalCluster]:
         directory = Path(tempfile.mkdtemp(prefix="riverbend-benchmark-"))
         stack.callback(Watchdog(directory, is_temporary=True).cancel)
         stack.callback(shutil.rmtree, directory)
-        cluster = LocalCluster.provision(directory, options.build_settings(arguments))
+        core_count = getattr(arguments, "hub_cores", None)
+
+        def edit_config(config: NodeConfig) -> NodeConfig:
+            config = enable_tracing(config) if getattr(arguments, "trace", False) else config
+            return replace(config, worker_count=0) if core_count else config
+
+        settings = options.build_settings(arguments)
+        cluster = LocalCluster.provision(directory, settings, edit_config=edit_config)
         stack.callback(cluster.stop_cluster, force=True)
+        cores = sorted(os.sched_getaffinity(0))
         for name in cluster.get_node_names(HUB_GROUP):
+            os.sched_setaffinity(0, cores[:core_count])
             cluster.start(name)
+            del cores[: core_count or 0]
+        os.sched_setaffinity(0, cores)
         cluster.wait_until_ready(cluster.get_node_names(HUB_GROUP))
         yield cluster
 
@@ -198,7 +220,9 @@ def _measure_bursts(cluster: LocalCluster, arguments: argparse.Namespace) -> Non
             is_finished.set()
             results = [result for future in submissions for result in future.result()]
             latencies = [math.inf if refusals else seconds for seconds, refusals in results]
-            verdict_durations = [seconds for future in answers for seconds in future.result()]
+            durations = [item for future in answers for item in future.result()]
+            receipt_durations = [seconds for item in durations for seconds in item.receipts]
+            verdict_durations = [seconds for item in durations for seconds in item.verdicts]
             print(f"burst {burst_index + 1}: {describe_durations(latencies)}")
             print(
                 f"  {len(runs)} runs, {sum(len(run.datasets) for run in runs)} answers in "
@@ -207,11 +231,15 @@ def _measure_bursts(cluster: LocalCluster, arguments: argparse.Namespace) -> Non
             )
             if refused := [result for result in results if result.refusals]:
                 _print_refusals(refused, arguments.owner_rate, traffic.deadline_seconds)
+            print(f"  from a receipt to its reply: {describe_durations(receipt_durations)}")
             print(f"  from an envelope to its verdict: {describe_durations(verdict_durations)}")
             print(f"  {describe_cpu(cpu_seconds)}")
             if thread_costs:
                 leader = cluster.find_leader(HUB_GROUP).name
                 print(f"  thread ms per run: {', '.join(thread_costs)}; {leader} leads")
+            if arguments.trace:
+                time.sleep(_TRACE_DELAY_SECONDS)
+                print_hub_steps(cluster.directory, start_time, time.time())
     print(describe_memory(cluster))
 
 

@@ -1,6 +1,7 @@
 """The scripted owners and clients of benchmarks.hub."""
 
 import asyncio
+import collections
 import gc
 import itertools
 import math
@@ -9,6 +10,7 @@ import resource
 import threading
 import time
 from collections.abc import Callable, Coroutine, Mapping, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
@@ -19,9 +21,12 @@ from riverbend.client.base import WAIT_MARGIN_SECONDS
 from riverbend.deploy.provisioning import get_profile_path
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.schema import Schema
+from riverbend.owner.leader.hub_link import HubLink
+from riverbend.owner.leader.pulls import PullStream
 from riverbend.protocol import hub_calls
 from riverbend.protocol.budgets import BudgetStatus, Policy
 from riverbend.protocol.calls import Call, Reply
+from riverbend.protocol.catalogs import ListCatalogs
 from riverbend.protocol.documents import (
     DecisionDocument,
     EndorsementDocument,
@@ -32,6 +37,8 @@ from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.configuration import HUB_GROUP, NodeConfig, Profile, load_config
 from riverbend.system.errors import OverloadedError
+from riverbend.system.retries import retry_while_unavailable
+from riverbend.system.timers import TIMER_RESOLUTION_SECONDS, Timer
 from riverbend.transport.group import GroupClient
 from riverbend.transport.identity import Credentials
 
@@ -40,7 +47,9 @@ _TIMEOUT_SECONDS = 120.0
 # The size of a signed partial without its values, and that of a debit's ledger record.
 _PARTIAL_OVERHEAD_BYTES = 640
 _RECORD_BYTES = 360
-_MAX_RUN_BYTES = 2**20
+# The commit of a batch of holds, and the interval between two.
+_HOLD_SECONDS = 0.008
+_REPORT_INTERVAL_SECONDS, _MAX_REPORT_COUNT = 0.002, 13
 
 
 class Refusal(NamedTuple):
@@ -57,6 +66,14 @@ class Submission(NamedTuple):
     refusals: list[Refusal]
 
 
+@dataclass
+class ReportDurations:
+    """The seconds until the reply to each report with new debits, and to each with envelopes."""
+
+    receipts: list[float] = field(default_factory=list)
+    verdicts: list[float] = field(default_factory=list)
+
+
 def run_script(script: Callable[..., Coroutine[Any, Any, Result]], *arguments: object) -> Result:
     """Run a script in this process."""
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -69,7 +86,11 @@ def run_script(script: Callable[..., Coroutine[Any, Any, Result]], *arguments: o
 
 
 class ScriptedOwner:
-    """A hospital's leader that answers the runs that it has pulled, up to runs_per_second."""
+    """A hospital's leader that answers the runs that it has pulled, up to runs_per_second.
+
+    Like one whose scans are short, it reports a receipt for each batch of runs, and then their
+    envelopes.
+    """
 
     def __init__(self, directory: Path, name: str, runs_per_second: float = math.inf) -> None:
         self._runs_per_second = runs_per_second
@@ -79,12 +100,13 @@ class ScriptedOwner:
         self._hub = GroupClient(config.hub_addresses, self._credentials, HUB_GROUP)
         self._dataset = f"{name}/{load_default_schema().table}"
         self._budgets = [BudgetStatus(self._dataset, 2027, Policy())]
-        self._answers: list[hub_calls.Answer] = []
-        self._has_answers = asyncio.Event()
+        # With the times at which their receipt, and their envelope, is due at the hub.
+        self._debits = collections.deque[tuple[float, list[hub_calls.Answer]]]()
+        self._envelopes = collections.deque[tuple[float, hub_calls.Answer]]()
+        self._loop, self._timer = asyncio.get_running_loop(), Timer(self._start_report)
+        self._report_count, self._answer_time = 0, 0.0
         self._session, self._report_numbers = 0, itertools.count(1)
-        self._records_version = 0
-        # For each report with envelopes, the seconds until its verdicts arrived.
-        self.verdict_durations: list[float] = []
+        self.durations = ReportDurations()
 
     async def _call_hub(self, call: Call[Reply]) -> Reply:
         return await self._hub.call(call, _TIMEOUT_SECONDS)
@@ -93,25 +115,13 @@ class ScriptedOwner:
         self._session = (await self._call_hub(hub_calls.OpenSession(os.urandom(16)))).number
         self._report_numbers = itertools.count(1)
 
-    async def _send_report(self, **fields: Any) -> None:
+    async def _send_report(self, **fields: Any) -> float:
+        """Return the seconds until the reply."""
         number, sent_at = next(self._report_numbers), time.monotonic()
         report = hub_calls.Report(self._session, budgets=self._budgets, number=number, **fields)
-        await self._call_hub(report)
-        if report.answers:
-            self.verdict_durations.append(time.monotonic() - sent_at)
-
-    async def _pull_work(self, run_sequence: int, integration_sequence: int) -> hub_calls.Work:
-        pull = hub_calls.PullWork(
-            run_sequence,
-            integration_sequence,
-            self._records_version,
-            0.6,
-            self._session,
-            with_closures=True,
-        )
-        work = await self._call_hub(pull)
-        assert work
-        return work
+        # After a change of gateways, a report can overtake the previous one.
+        await retry_while_unavailable(lambda: self._call_hub(report), _REPORT_INTERVAL_SECONDS)
+        return time.monotonic() - sent_at
 
     async def publish_dataset(self, schema: Schema) -> None:
         """Report the hospital's dataset."""
@@ -133,44 +143,58 @@ class ScriptedOwner:
     def _wrap_payload(self, payload: bytes) -> Signed:
         return Signed(payload, self._credentials.certificate, bytes(64))
 
-    async def _pull_runs(self, value_counts: Mapping[str, int], round_trip_seconds: float) -> None:
-        run_sequence = integration_sequence = 0
-        while True:
-            work = await self._pull_work(run_sequence, integration_sequence)
-            if work.integrations:
-                integration_sequence = work.integrations[-1][0]
-            if work.network_records:
-                self._records_version = work.network_records.version
-            self._hub.prefer_address(work.preferred_address)
-            sequences = (item.sequence for item in (*work.runs, *work.deferred_runs))
-            run_sequence = max(sequences, default=run_sequence)
-            signed_runs = [open_run.run for open_run in work.runs]
-            for deferred_run in work.deferred_runs:
-                call = hub_calls.FetchRunRecords([deferred_run.run_id], False, _MAX_RUN_BYTES)
-                signed_runs += [record.run for record in await self._call_hub(call) if record]
-            for signed in signed_runs:
-                run = decode(signed.payload, RunDocument)
-                run_id = run.compute_id()
-                partial = _build_partial(run_id, self._name, value_counts[run.request_id])
-                self._answers.append(hub_calls.Answer(run_id, "", partial, bytes(32), "0" * 16))
-                self._has_answers.set()
-            await asyncio.sleep(round_trip_seconds)
+    async def _handle_work(self, work: hub_calls.Work, _answered_at: float) -> None:
+        self._hub.prefer_address(work.preferred_address)
+        if not work.runs:
+            return
+        due_time = self._loop.time() + self._round_trip_seconds + _HOLD_SECONDS
+        if not self._debits or self._debits[-1][0] < due_time - _HOLD_SECONDS:
+            self._debits.append((due_time + _HOLD_SECONDS * bool(self._debits), []))
+        for run in (decode(item.run.payload, RunDocument) for item in work.runs):
+            run_id = run.compute_id()
+            partial = _build_partial(run_id, self._name, self._value_counts[run.request_id])
+            self._debits[-1][1].append(hub_calls.Answer(run_id, "", partial, bytes(32), "0" * 16))
+        self._timer.schedule_at(self._debits[0][0])
+
+    def _start_report(self) -> None:
+        """Report the debits and the envelopes that are due."""
+        if self._report_count >= _MAX_REPORT_COUNT:
+            return
+        now, debited, answers = self._loop.time() + TIMER_RESOLUTION_SECONDS, [], []
+        while self._debits and self._debits[0][0] <= now:
+            debited += self._debits.popleft()[1]
+        while self._envelopes and self._envelopes[0][0] <= now:
+            answers.append(self._envelopes.popleft()[1])
+        if debited or answers:
+            self._report_count += 1
+            self._link.tasks.create_task(self._deliver_report(debited, answers))
+        for queue in filter(None, (self._debits, self._envelopes)):
+            self._timer.schedule_at(max(queue[0][0], now + _REPORT_INTERVAL_SECONDS))
+
+    async def _deliver_report(
+        self, debited: list[hub_calls.Answer], answers: list[hub_calls.Answer]
+    ) -> None:
+        receipt = self._wrap_payload(bytes(_RECORD_BYTES * (len(debited) + len(answers))))
+        seconds = await self._send_report(receipt=receipt, answers=answers)
+        self.durations.receipts += [seconds] * bool(debited)
+        self.durations.verdicts += [seconds] * bool(answers)
+        for answer in debited:
+            self._answer_time += 1 / self._runs_per_second
+            self._answer_time = max(self._answer_time, self._loop.time() + self._round_trip_seconds)
+            self._envelopes.append((self._answer_time, answer))
+        self._report_count -= 1
+        self._timer.schedule_soon()
 
     async def answer_runs(self, value_counts: Mapping[str, int], round_trip_seconds: float) -> None:
-        """Answer runs until cancelled."""
+        """Answer runs until cancelled. The link's delays all precede a report."""
         await self._open_session()
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._pull_runs(value_counts, round_trip_seconds))
-            while True:
-                await self._has_answers.wait()
-                await asyncio.sleep(round_trip_seconds)
-                answer_count = math.ceil(min(len(self._answers), self._runs_per_second / 5))
-                answers, self._answers = self._answers[:answer_count], self._answers[answer_count:]
-                if not self._answers:
-                    self._has_answers.clear()
-                receipt = self._wrap_payload(bytes(_RECORD_BYTES * len(answers)))
-                report = self._send_report(receipt=receipt, answers=answers)
-                await asyncio.gather(report, asyncio.sleep(answer_count / self._runs_per_second))
+        self._value_counts, self._round_trip_seconds = value_counts, round_trip_seconds
+        self._link = HubLink(self._hub)
+        try:
+            async with self._link.tasks:
+                PullStream(self._link, self._session, 0, self._handle_work).start_pulls()
+        finally:
+            self._timer.cancel()
 
     def close(self) -> None:
         """Close the connections."""
@@ -188,8 +212,8 @@ async def answer_runs(
     value_counts: Mapping[str, int],
     round_trip_seconds: float,
     runs_per_second: float,
-) -> list[float]:
-    """Play hospitals until is_finished is set. Return the duration of each report in seconds."""
+) -> list[ReportDurations]:
+    """Play hospitals until is_finished is set."""
     owners = [ScriptedOwner(directory, name, runs_per_second) for name in hospitals]
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(o.answer_runs(value_counts, round_trip_seconds)) for o in owners]
@@ -198,7 +222,7 @@ async def answer_runs(
             task.cancel()
     for owner in owners:
         owner.close()
-    return [seconds for owner in owners for seconds in owner.verdict_durations]
+    return [owner.durations for owner in owners]
 
 
 def sign_run(credentials: Credentials, run: PlannedRun) -> tuple[RunDocument, Signed]:
@@ -215,18 +239,25 @@ def sign_run(credentials: Credentials, run: PlannedRun) -> tuple[RunDocument, Si
     return document, credentials.sign("run", encode(document))
 
 
-async def execute_run(hub: GroupClient, document: RunDocument, signed: Signed) -> None:
+async def execute_run(
+    hub: GroupClient, document: RunDocument, signed: Signed, lists_catalogs: bool = False
+) -> None:
+    """lists_catalogs adds a new client's search for row histograms."""
     run_id = document.compute_id()
     _, status = await asyncio.gather(
         hub.call(hub_calls.GetRequestDocument(document.request_id), _TIMEOUT_SECONDS),
         hub.call(hub_calls.SubmitRun(signed), _TIMEOUT_SECONDS),
     )
-    started_at = time.monotonic()
+    started_at, listing = time.monotonic(), None
+    if lists_catalogs:
+        listing = asyncio.create_task(hub.call(ListCatalogs(None, True), _TIMEOUT_SECONDS))
     while status.state not in hub_calls.FINAL_RUN_STATES:
         waited_seconds = time.monotonic() - started_at
         call = hub_calls.GetRunStatus(run_id, True, hub_calls.MAX_RUN_WAIT_SECONDS)
         hedge_seconds = call.wait_seconds + WAIT_MARGIN_SECONDS
         status = await hub.call(call, _TIMEOUT_SECONDS, hedge_seconds, max(waited_seconds / 2, 0.2))
+    if listing:
+        await listing
     for dataset, partial in zip(document.datasets, status.partials, strict=True):
         if not (partial or b"").startswith(f"{run_id}{get_owner(dataset)} ".encode()):
             raise AssertionError(f"run {run_id} is {status.state} without the partial of {dataset}")
@@ -253,7 +284,8 @@ async def submit_runs(
         refusals: list[Refusal] = []
         while True:
             try:
-                await execute_run(hub, document, signed)
+                lists_catalogs = has_new_connections and run.category == "single_pass"
+                await execute_run(hub, document, signed, lists_catalogs)
                 return Submission(time.time() - scheduled_at, refusals)
             except OverloadedError as error:
                 refusals.append(Refusal(time.time() - submitted_at, error.retry_after_seconds))
