@@ -24,7 +24,7 @@ from riverbend.system.timers import TIMER_RESOLUTION_SECONDS
 
 # Only an answered pull measures the link, so each that times out doubles the timeout of the next.
 _TIMEOUT_SECONDS, _MAX_TIMEOUT_SECONDS = 4.0, 32.0
-# How long the outstanding pulls together wait at the hub, and how long until another replica is asked.
+# How long the outstanding pulls together wait at the hub, and when another replica is asked.
 _WAIT_SECONDS, _HEDGE_SECONDS = 0.5, 0.9
 # The hub forms one batch in this time, so more calls per round trip would gain nothing.
 _CALL_INTERVAL_SECONDS = 0.005
