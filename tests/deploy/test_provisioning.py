@@ -12,8 +12,8 @@ from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.provisioning import ClusterSettings, plan_data_memory, plan_worker_counts
 from riverbend.engine.synthetic import create_synthetic_snapshot, generate_batches, split_row_counts
 from riverbend.protocol.schema import load_default_schema
-from riverbend.storage.array_groups import count_nominal_bytes, list_array_groups
 from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.tiles.groups import count_segment_bytes
 from riverbend.storage.writer import write_snapshot
 from riverbend.system.configuration import Member, Profile, load_config, split_address
 from riverbend.system.errors import UnavailableError
@@ -67,7 +67,7 @@ def test_nodes_hold_their_segments_of_a_snapshot_with_more_than_its_rows_need(
     cluster = LocalCluster.provision(tmp_path / "cluster", settings, edit_config=edit_config)
     cluster.load_data()
     config = cluster.load_node_config("hospital-01-1")
-    assert config.data_memory_bytes >= 5 * count_nominal_bytes(list_array_groups(schema))
+    assert config.data_memory_bytes >= 5 * count_segment_bytes(schema)
     assert cluster.get_config_path(config.name).stat().st_mode & 0o777 == 0o600
     assert cluster.load_node_config("hospital-01-3").worker_count == 9
 

@@ -1,5 +1,6 @@
 """A running hospital whose nodes cannot each hold the arrays that its statistics read."""
 
+import shutil
 from pathlib import Path
 
 import pytest
@@ -9,14 +10,16 @@ from riverbend.engine.synthetic import generate_batches
 from riverbend.model.request_file import load_request_draft
 from riverbend.model.schema import load_schema
 from riverbend.query.compiler import compile_statistic
-from riverbend.storage.array_groups import count_nominal_bytes, select_array_groups
+from riverbend.storage.array_groups import count_nominal_bytes
+from riverbend.storage.tiles.groups import select_tile_groups
+from riverbend.storage.tiles.layouts import list_tile_layouts
 from riverbend.storage.writer import write_snapshot
 from tests.deploy.waiting import wait_until
 from tests.owner.test_padded_runs import HOSPITAL
 from tests.owner.test_snapshot_damage import REQUEST
 
 SCHEMA = load_schema("visits")
-GROUPS = select_array_groups(SCHEMA, 0, ["age"])
+GROUPS = select_tile_groups(SCHEMA, {"visits": ["age"]}, list_tile_layouts(SCHEMA)[:1])
 SEGMENT_COUNT = 6
 LOAD_LOG_PATCH = """
 import sys
@@ -25,12 +28,12 @@ from pathlib import Path
 if "riverbend.owner" in sys.orig_argv:
     from riverbend.owner.snapshots import SnapshotStore
 
-    def load_logged_chunks(self, snapshot_id, index, groups, load=SnapshotStore.load_chunks):
+    def describe_logged(self, snapshot_id, index, groups, describe=SnapshotStore.describe_tiles):
         with Path(__file__).with_name(f"{self._directory.parent.name}.loads").open("a") as file:
             print(index, *(group.column for group in groups), file=file)
-        return load(self, snapshot_id, index, groups)
+        return describe(self, snapshot_id, index, groups)
 
-    SnapshotStore.load_chunks = load_logged_chunks
+    SnapshotStore.describe_tiles = describe_logged
 """
 # Each hospital node sees a machine of 8 GiB, on which no other program runs.
 MEMORY_PATCH = """
@@ -51,6 +54,23 @@ LARGE_PLAN_PATCH = """
 from riverbend.engine import memory
 
 memory.compute_min_memory_bytes = lambda size: 6 << 30 if size == {} else 200 << 20
+"""
+# The keeper logs each chunk that it gets, and outlasts a restart on a saturated machine.
+KEEPER_PATCH = """
+import socket
+import sys
+import time
+from pathlib import Path
+
+if "riverbend.system.descriptor_store" in sys.orig_argv:
+    def receive_logged(*arguments, receive=socket.recv_fds):
+        message = receive(*arguments)
+        with Path(__file__).with_name("kept").open("a") as file:
+            file.write("+" * len(message[1]))
+        return message
+
+    socket.recv_fds = receive_logged
+    time.monotonic = lambda read=time.monotonic: read() / 10
 """
 WARNING = "the data exceed this node's memory"
 
@@ -122,6 +142,32 @@ def test_answers_are_right_with_any_memory_also_after_a_node_is_killed(
     wait_until(lambda: hospital.count_warnings() == (0 if resident_segment_count else 3))
     hospital.cluster.stop(hospital.cluster.find_leader(HOSPITAL).name, force=True)
     hospital.check_answers(request_id)
+
+
+def test_a_killed_hospital_keeps_its_tiles(create_cluster, tmp_path, monkeypatch):
+    patch = "from riverbend.storage import thresholds\nthresholds.is_small_snapshot = lambda _: 0\n"
+    monkeypatch.delenv("NOTIFY_SOCKET", raising=False)
+    hospital = Hospital(create_cluster, tmp_path, monkeypatch, 2, patch + KEEPER_PATCH)
+    request_id = hospital.approve_request()
+    hospital.check_answers(request_id)
+    expected_loads = [[["0", "age"], ["1", "age"]]] * 3
+    wait_until(lambda: hospital.list_loads() == expected_loads)
+    (tmp_path / "kept").touch()
+    wait_until(lambda: (tmp_path / "kept").read_text().count("+") == 3 * 2 * len(GROUPS))
+    directories = [
+        hospital.cluster.load_node_config(x).verification_directory for x in hospital.names
+    ]
+    try:
+        hospital.cluster.stop(*hospital.names, force=True)
+        for name in hospital.names:
+            hospital.cluster.start(name)
+        hospital.check_answers(request_id)
+        assert hospital.list_loads() == expected_loads
+    finally:
+        hospital.cluster.stop(*hospital.names, force=True)
+        # This ends the keepers.
+        for directory in directories:
+            shutil.rmtree(directory)
 
 
 def test_default_capacity_holds_the_data_until_a_large_plan_needs_the_memory(

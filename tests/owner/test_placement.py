@@ -8,11 +8,10 @@ from riverbend.deploy.provisioning import ClusterSettings, plan_data_memory
 from riverbend.engine.synthetic import split_row_counts
 from riverbend.owner.compute.arrays.placement import Placement
 from riverbend.storage.array_groups import (
-    count_nominal_bytes,
-    list_array_groups,
     list_part_segments,
 )
 from riverbend.storage.format import SEGMENT_ROW_COUNT
+from riverbend.storage.tiles.groups import count_segment_bytes
 from tests.simulation.hospital_model import HospitalModel, create_statistic
 
 MEMBERS = ("a", "b", "c")
@@ -58,17 +57,15 @@ def test_other_replicas_take_the_parts_of_one_that_fails(fault):
     assert run_burst(hospital, Placement(MEMBERS)) < 10
 
 
-@pytest.mark.parametrize("memory_bytes", [96 << 30, 125 << 30, 512 << 30])
+@pytest.mark.parametrize("memory_bytes", [115 << 30, 125 << 30, 512 << 30])
 def test_local_cluster_holds_its_preferred_segments_within_the_machine(memory_bytes):
     settings, row_counts = ClusterSettings(hospital_count=40), split_row_counts(12 * 10**8, 40, 0)
     sizes, used_bytes = plan_data_memory(settings, row_counts, memory_bytes), 0
     for name, row_count in zip(settings.get_hospital_names(), row_counts, strict=True):
         segment_count = math.ceil(row_count / SEGMENT_ROW_COUNT)
-        share = (
-            sizes[name] / count_nominal_bytes(list_array_groups(settings.schema)) / segment_count
-        )
+        share = sizes[name] / count_segment_bytes(settings.schema) / segment_count
         assert share >= (1 if segment_count < 3 else 1 / 3)
-        used_bytes += 3 * min(share, 1) * 36 * row_count
+        used_bytes += 3 * min(share, 1) * 44.5 * row_count
     assert used_bytes + 123 * (250 << 20) < memory_bytes
 
 

@@ -77,6 +77,7 @@ class Replica:
         self.config = SimpleNamespace(
             **paths, padding_directory=directory / "padding", shares_cores=False, worker_count=2
         )
+        self.config.compiled_scans = False
         self.store = SnapshotStore(self.config)
         asyncio.run(self.store.verify_installed_snapshots())
 

@@ -8,8 +8,9 @@ import numpy as np
 import pytest
 
 from riverbend.owner.compute import tasks
-from riverbend.owner.compute.arrays import cache
+from riverbend.owner.compute.arrays import cache, kept_chunks
 from riverbend.owner.compute.arrays.worker_chunks import WorkerChunks
+from riverbend.storage.array_groups import count_nominal_bytes
 from riverbend.storage.format import SnapshotError
 from riverbend.storage.sealed_chunks import SealedChunk, map_chunk
 from riverbend.storage.tiles import chunks
@@ -115,3 +116,69 @@ def test_padding_of_a_load_follows_from_its_groups_and_size_class(
     asyncio.run(replica.load_part(replica.create_cache(2**40), AGE_TILES, 0, 4))
     byte_count = cache.count_load_bytes(AGE_TILES.values())
     assert skip_padding == [byte_count * 2**20 // 8_000_000, byte_count]
+
+
+class FakeStore:
+    """Stands in for DescriptorStore."""
+
+    def __init__(self):
+        self.descriptors = {}
+
+    def recover_descriptors(self):
+        return {name: os.dup(descriptor) for name, descriptor in self.descriptors.items()}
+
+    def add_descriptor(self, name, descriptor):
+        self.descriptors[name] = os.dup(descriptor)
+
+    def remove_descriptor(self, name):
+        os.close(self.descriptors.pop(name))
+
+
+@pytest.mark.parametrize("change", ["none", "content", "version", "eviction"])
+def test_next_process_takes_only_intact_tiles_of_its_version(tmp_path, monkeypatch, change):
+    def load_tiles():
+        arrays = replica.create_cache(2**40)
+        arrays.start_tile_writer = lambda: derivations.append(1) or start_tile_writer()
+        loaded = asyncio.run(replica.load_part(arrays, AGE_TILES, 0, 4))
+        return arrays, [bytes(map_chunk(x.descriptor)[: x.ranges[0].end]) for x in loaded]
+
+    replica, store, derivations = Replica(tmp_path), FakeStore(), []
+    monkeypatch.setattr(kept_chunks, "DescriptorStore", lambda _: store)
+    monkeypatch.setattr(cache, "is_small_snapshot", lambda _: False)
+    arrays, expected = load_tiles()
+    name = next(iter(store.descriptors))
+    if change == "content":
+        store.remove_descriptor(name)
+        store.descriptors[name] = os.memfd_create("test", os.MFD_ALLOW_SEALING)
+        os.write(store.descriptors[name], expected[0][:-1] + b"x")
+    elif change == "version":
+        monkeypatch.setattr(kept_chunks, "TILE_VERSION", 0)
+    elif change == "eviction":
+        arrays.discard_snapshot(replica.snapshot.id)
+        assert not store.descriptors
+    arrays, actual = load_tiles()
+    assert (actual, len(derivations)) == (expected, 1 if change == "none" else 2)
+    arrays._kept_chunks.discard_unclaimed()
+    assert len(store.descriptors) == len(AGE_TILES)
+
+
+def test_stored_arrays_do_not_stay_beside_tiles(tmp_path, monkeypatch):
+    async def select_groups(arrays, groups):
+        selection = tasks.ArraySelection(tuple(groups), [0], [])
+        while not arrays.select_arrays(tasks.SelectArrays({replica.snapshot.id: selection}), 2):
+            await asyncio.sleep(0.001)
+
+    async def upgrade_leader():
+        arrays = replica.create_cache(2**40)
+        await select_groups(arrays, AGE)
+        assert arrays.nominal_bytes and not arrays.get_selected_groups(replica.snapshot.id)
+        await select_groups(arrays, AGE_TILES)
+        rehashing = asyncio.create_task(arrays.rehash_chunks())
+        while arrays.nominal_bytes != count_nominal_bytes(AGE_TILES.values()):
+            await asyncio.sleep(0.001)
+        rehashing.cancel()
+
+    replica = Replica(tmp_path)
+    replica.config.compiled_scans = True
+    monkeypatch.setattr(cache, "_REHASH_INTERVAL_SECONDS", 0)
+    asyncio.run(asyncio.wait_for(upgrade_leader(), 60))

@@ -24,11 +24,10 @@ from riverbend.model.statistic import check_count
 from riverbend.protocol.budgets import get_preset
 from riverbend.protocol.schema import load_default_schema
 from riverbend.storage.array_groups import (
-    count_nominal_bytes,
-    list_array_groups,
     list_part_segments,
 )
 from riverbend.storage.format import SEGMENT_ROW_COUNT
+from riverbend.storage.tiles.groups import count_segment_bytes
 from riverbend.system.configuration import HUB_GROUP, Member, NodeConfig, get_node_role
 from riverbend.system.cores import count_cores
 from riverbend.system.errors import InvalidRequestError
@@ -56,7 +55,7 @@ _HOSPITALS_PER_GATEWAY = 6
 _MAX_DATA_SHARE, _OPTIONAL_DATA_SHARE = 0.9, 0.7
 _NODE_BYTES = 200 << 20
 # The real size of a full segment, as a share of its nominal size.
-_REAL_SIZE_SHARE = 0.6
+_REAL_SIZE_SHARE = 0.64
 
 ConfigEditor = Callable[[NodeConfig], NodeConfig]
 
@@ -240,7 +239,7 @@ def plan_worker_counts(
     )
     worker_counts = {HUB_GROUP: max(1, gateway_count)}
     workers_per_row = _WORKERS_PER_CORE * core_count / max(1, sum(row_counts))
-    segment_bytes = count_nominal_bytes(list_array_groups(settings.schema))
+    segment_bytes = count_segment_bytes(settings.schema)
     for row_count, hospital, segment_count in _list_hospitals(settings, row_counts, segment_counts):
         share = round(workers_per_row * row_count / settings.replica_count)
         if data_bytes and data_bytes[hospital] < segment_count * segment_bytes:
@@ -270,7 +269,7 @@ def plan_data_memory(
     all segments, which spares them a job on each replica. Any remainder is for later imports.
     """
     replica_count, sizes = settings.replica_count, {}
-    segment_bytes = count_nominal_bytes(list_array_groups(settings.schema))
+    segment_bytes = count_segment_bytes(settings.schema)
     spare_bytes = memory_bytes - _NODE_BYTES * len(settings.get_node_groups())
     spare_bytes = max(spare_bytes, memory_bytes // 8)
     # From here on, the unit is a full segment on each replica of one hospital.

@@ -46,18 +46,22 @@ def _report_swap() -> None:
 class SealedChunk:
     """A memfd that is filled once and then sealed. Damage raises SnapshotError."""
 
-    def __init__(self) -> None:
-        self.size = 0
-        self.descriptor = os.memfd_create("riverbend-rows", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
-        self._ranges: Sequence[CheckedRange] = ()
+    def __init__(self, descriptor: int | None = None) -> None:
+        """Take over descriptor, or else create an empty memfd."""
+        self.size, flags = 0, os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING
+        self.descriptor = (
+            os.memfd_create("riverbend-rows", flags) if descriptor is None else descriptor
+        )
+        self.ranges: Sequence[CheckedRange] = ()
         self._resources = ExitStack()
         self._resources.callback(os.close, self.descriptor)
         weakref.finalize(self, _unused_resources.append, self._resources)
 
     def seal(self, ranges: Sequence[CheckedRange]) -> None:
         """Forbid any further change, and verify that the memory is the concatenation of ranges."""
-        fcntl.fcntl(self.descriptor, fcntl.F_ADD_SEALS, _SEALS)
-        self._ranges, self.size = ranges, os.fstat(self.descriptor).st_size
+        if fcntl.fcntl(self.descriptor, fcntl.F_GET_SEALS) & _SEALS != _SEALS:
+            fcntl.fcntl(self.descriptor, fcntl.F_ADD_SEALS, _SEALS)
+        self.ranges, self.size = ranges, os.fstat(self.descriptor).st_size
         if may_swap():
             try:
                 self._resources.enter_context(map_chunk(self.descriptor, _MAP_LOCKED))
@@ -73,7 +77,7 @@ class SealedChunk:
         """Raise SnapshotError unless the memory has the checksums of its ranges."""
         with map_chunk(self.descriptor) as view:
             offset = 0
-            for item in self._ranges:
+            for item in self.ranges:
                 with view[offset : (offset := offset + item.end - item.start)] as content:
                     item.verify_content(content)
 

@@ -8,7 +8,12 @@ import math
 from collections.abc import Collection, Mapping
 
 from riverbend.model.schema import Schema
-from riverbend.storage.array_groups import ArrayGroup, count_code_bits, list_array_groups
+from riverbend.storage.array_groups import (
+    ArrayGroup,
+    count_code_bits,
+    count_nominal_bytes,
+    list_array_groups,
+)
 from riverbend.storage.tiles.layouts import TileLayout, list_tile_layouts
 
 # Bits per row of the seeds and offsets: with four rows per patient, and with one in a partition.
@@ -55,3 +60,8 @@ def select_tile_groups(
         and all_layouts[group.layout_number] in layouts
         and (group.table_index, group.column) in keys
     }
+
+
+def count_segment_bytes(schema: Schema) -> int:
+    """Return the nominal size of all tiles of a segment."""
+    return count_nominal_bytes(x for x in list_chunk_groups(schema) if x.layout_number is not None)

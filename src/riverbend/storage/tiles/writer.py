@@ -1,5 +1,6 @@
 """Executes a TileTask, in a process that is forked for it."""
 
+import contextlib
 import functools
 import itertools
 import os
@@ -72,20 +73,22 @@ def _write_arrays(descriptor: int, arrays: Arrays) -> CheckedRange:
     return CheckedRange(0, size, 0, checksum)
 
 
-def serve_tile_task(stream: socket.socket) -> None:
-    """Answer one call of derive_chunks."""
-    stream.setblocking(True)
-    count = int.from_bytes(stream.recv(COUNT_BYTES, socket.MSG_WAITALL))
-    descriptors = receive_descriptors(stream, count)
+def _execute_task(task: TileTask, descriptors: list[int]) -> DerivedChunks:
     try:
-        with stream.makefile("rb") as file:
-            task = msgspec.json.decode(file.read(), type=TileTask)
-        result = DerivedChunks(list(_write_chunks(task, descriptors)), time.process_time())
+        return DerivedChunks(list(_write_chunks(task, descriptors)), time.process_time())
     except SnapshotError as error:
-        result = DerivedChunks(damage=str(error))
-    finally:
-        for descriptor in descriptors:
-            os.close(descriptor)
-    stream.sendall(msgspec.json.encode(result))
-    # The end of the process, which frees its memory, need not delay the load.
-    stream.shutdown(socket.SHUT_WR)
+        return DerivedChunks(damage=str(error))
+
+
+def serve_tile_task(stream: socket.socket) -> None:
+    """Answer one call of derive_chunks, unless its process ends."""
+    stream.setblocking(True)
+    with contextlib.ExitStack() as stack, contextlib.suppress(ConnectionError):
+        count = int.from_bytes(stream.recv(COUNT_BYTES, socket.MSG_WAITALL))
+        for descriptor in (descriptors := receive_descriptors(stream, count)):
+            stack.callback(os.close, descriptor)
+        if content := stack.enter_context(stream.makefile("rb")).read():
+            result = _execute_task(msgspec.json.decode(content, type=TileTask), descriptors)
+            stream.sendall(msgspec.json.encode(result))
+            # The end of the process, which frees its memory, need not delay the load.
+            stream.shutdown(socket.SHUT_WR)

@@ -15,6 +15,7 @@ from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator,
 from typing import NoReturn
 
 from riverbend.owner.compute import tasks
+from riverbend.owner.compute.arrays.kept_chunks import KeptChunks, RecoveredChunk
 from riverbend.owner.compute.arrays.load_padding import LoadPadding, create_mapping_padding
 from riverbend.owner.compute.arrays.selection_file import read_selections, write_selections
 from riverbend.owner.compute.memory_shares import (
@@ -45,6 +46,10 @@ _LOAD_SECONDS, LOAD_SECONDS_PER_BYTE = 0.02, 1.2e-9
 # Deriving tiles adds the time of loading this multiple of their nominal size, and of these sizes
 # for the order of the base layout and for that of each index.
 _DERIVATION_FACTOR, _BASE_LAYOUT_BYTES, _INDEX_LAYOUT_BYTES = 1, 200_000_000, 700_000_000
+# Verifying a chunk of the previous process takes this share of the time of a load.
+_RECOVERY_SHARE = 1 / 4
+# Those that no load has claimed are freed after this time.
+_RECOVERY_SECONDS = 30.0
 # Half of Linux's default vm.max_map_count.
 _MAX_CHUNK_COUNT = 32_000
 # A locked chunk takes two descriptors, and the node needs others for its connections and files.
@@ -54,6 +59,8 @@ _REHASH_INTERVAL_SECONDS, _REHASH_BYTES_PER_SECOND = 2.0, 16e6
 _MAX_USE_COUNT = 4096
 
 Load = asyncio.Future[SealedChunk]
+# Chunks of one segment.
+_Entries = dict[ChunkKey, tuple[Load, ArrayGroup]]
 
 
 class ArrayCache:
@@ -101,6 +108,8 @@ class ArrayCache:
         self._load_semaphore = asyncio.Semaphore(self._thread_count)
         self._load_tasks: set[asyncio.Task[None]] = set()
         self._has_chunks = asyncio.Event()
+        self._kept_chunks = KeptChunks(config.verification_directory)
+        self._prefers_tiles = config.compiled_scans
         snapshots.on_start = self._restore_selections
 
     def get_capacity(self) -> tasks.ArrayCapacity:
@@ -114,7 +123,12 @@ class ArrayCache:
             return {}
         groups = list_chunk_groups(self._snapshots.get_manifest(snapshot_id).schema)
         numbers = self._selections[cache_id].array_groups
-        return {number: group for number, group in enumerate(groups) if number in numbers}
+        # Otherwise the interpreter's arrays would stay selected beside the tiles after an upgrade.
+        return {
+            number: group
+            for number, group in enumerate(groups)
+            if number in numbers and (group.layout_number is not None) == self._prefers_tiles
+        }
 
     def list_warnings(self) -> list[str]:
         """Say if scans have to load chunks again and again. No text may contain a size."""
@@ -184,12 +198,22 @@ class ArrayCache:
     def _restore_selections(self) -> None:
         """Load what the previous process held, while the group starts and elects a leader."""
         if not self._has_leader_selected:
+            selections = read_selections(self._selection_directory).items()
+            self._selections = {key: item for key, item in selections if self._is_valid(key, item)}
             self._selections = {
-                cache_id: selection
-                for cache_id, selection in read_selections(self._selection_directory).items()
-                if self._is_valid(cache_id, selection)
+                cache_id: item._replace(array_groups=tuple(groups))
+                for cache_id, item in self._selections.items()
+                if (groups := self.get_selected_groups(cache_id))
             }
             self._preloading = asyncio.create_task(self._preload_chunks())
+        self._kept_chunks.discard_unclaimed(
+            key
+            for cache_id, (groups, preferred, others) in self._selections.items()
+            for key in _list_keys(cache_id, (*preferred, *others), groups)
+        )
+        asyncio.get_running_loop().call_later(
+            _RECOVERY_SECONDS, self._kept_chunks.discard_unclaimed
+        )
 
     def _is_valid(self, cache_id: str, selection: tasks.ArraySelection) -> bool:
         if not self._snapshots.has_snapshot(snapshot_id := tasks.get_snapshot_id(cache_id)):
@@ -205,7 +229,10 @@ class ArrayCache:
             self._evict_chunk(key)
 
     async def rehash_chunks(self) -> NoReturn:
-        """Verify the chunks again and again, and evict one that faulty memory has changed."""
+        """Verify the chunks again and again, and evict one that faulty memory has changed.
+
+        Also evict stored arrays that no selection has, such as those of a leader before 0.6.
+        """
         while True:
             await self._has_chunks.wait()
             await asyncio.sleep(_REHASH_INTERVAL_SECONDS)
@@ -213,9 +240,18 @@ class ArrayCache:
             for key in list(self._loads):
                 if key in self._loads and self._loads[key].done():
                     byte_count = count_nominal_bytes([self._groups[key[:2]][key[2]]])
+                    if self._is_superseded(key):
+                        self._evict_chunk(key)
+                        await asyncio.to_thread(close_unused_chunks)
+                        continue
                     await self._rehash_chunk(key)
                     seconds = byte_count / _REHASH_BYTES_PER_SECOND
                     await asyncio.sleep(max(seconds, _REHASH_INTERVAL_SECONDS))
+
+    def _is_superseded(self, key: ChunkKey) -> bool:
+        is_stored = self._groups[key[:2]][key[2]].layout_number is None
+        selection = self._selections.get(key[0])
+        return bool(is_stored and selection and key[2] not in selection.array_groups)
 
     async def _rehash_chunk(self, key: ChunkKey) -> None:
         def rehash_chunk() -> None:
@@ -313,6 +349,7 @@ class ArrayCache:
         if (load := self._loads.pop(key)).done() and not load.exception():
             self.real_bytes -= load.result().size
         self._set_group(key, None)
+        self._kept_chunks.remove_chunk(key)
         self.on_eviction(key)
 
     def _set_group(self, key: ChunkKey, group: ArrayGroup | None) -> None:
@@ -329,16 +366,39 @@ class ArrayCache:
     def _start_loads(self, loads: dict[ChunkKey, Load]) -> None:
         """Load the segments in order, as many at once as the node has cores."""
 
-        async def load_in_turn(entries: dict[ChunkKey, tuple[Load, ArrayGroup]]) -> None:
+        async def load_in_turn(entries: _Entries) -> None:
             async with self._load_semaphore:
-                await self._load_segment(entries)
+                if recovered := self._kept_chunks.claim_chunks(filter(self._loads.get, entries)):
+                    await self._recover_chunks({key: entries[key] for key in recovered}, recovered)
+                if entries := {key: item for key, item in entries.items() if not item[0].done()}:
+                    await self._load_segment(entries)
 
         for segment, keys in itertools.groupby(loads, lambda key: key[:2]):
             entries = {key: (loads[key], self._groups[segment][key[2]]) for key in keys}
             self._load_tasks.add(task := asyncio.create_task(load_in_turn(entries)))
             task.add_done_callback(self._load_tasks.remove)
 
-    async def _load_segment(self, entries: dict[ChunkKey, tuple[Load, ArrayGroup]]) -> None:
+    async def _recover_chunks(
+        self, entries: _Entries, recovered: dict[ChunkKey, RecoveredChunk]
+    ) -> None:
+        """Complete the loads of entries, unless faulty memory or swap has changed a chunk."""
+
+        def verify_chunks() -> tuple[list[SealedChunk], float]:
+            chunks = [SealedChunk(item.descriptor) for item in recovered.values()]
+            for chunk, item in zip(chunks, recovered.values(), strict=True):
+                chunk.seal([item.get_range()])
+            return chunks, time.thread_time()
+
+        byte_count = count_nominal_bytes(group for _, group in entries.values()) * _RECOVERY_SHARE
+        try:
+            await self._complete_loads(
+                entries, int(byte_count), lambda: call_in_daemon_thread(verify_chunks)
+            )
+        except (OSError, SnapshotError):
+            for key in entries:
+                self._kept_chunks.remove_chunk(key)
+
+    async def _load_segment(self, entries: _Entries) -> None:
         # Stored groups have the lower numbers.
         entries = dict(sorted(entries.items()))
         (cache_id, index, _), groups = next(iter(entries)), [g for _, g in entries.values()]
@@ -354,25 +414,46 @@ class ArrayCache:
             tiles, seconds = derive_chunks(stream, task) if stream else ([], 0)
             return chunks + tiles, seconds + time.thread_time()
 
-        start_time = time.monotonic()
+        async def read_in_thread() -> tuple[list[SealedChunk], float]:
+            stream = await self.start_tile_writer() if tile_groups else None
+            return await call_in_daemon_thread(lambda: read_chunks(stream))
+
         try:
             byte_count = count_load_bytes(groups)
-            if tile_groups and is_small_snapshot(self._snapshots.get_manifest(snapshot_id)):
+            if tile_groups and self._is_small(cache_id):
                 byte_count = byte_count * SMALL_ROW_COUNT // SEGMENT_ROW_COUNT
-            stream = await self.start_tile_writer() if tile_groups else None
-            chunks, cpu_seconds = await call_in_daemon_thread(lambda: read_chunks(stream))
+            await self._complete_loads(entries, byte_count, read_in_thread)
         except Exception as cause:
             error = self._report_failure(snapshot_id, cause)
             for key, (load, _) in entries.items():
                 complete_future(load, None, error)
                 if self.is_cached(key, load):
                     self._evict_chunk(key)
-            return
+
+    def _is_small(self, cache_id: str) -> bool:
+        snapshot_id = tasks.get_snapshot_id(cache_id)
+        is_known = self._snapshots.has_snapshot(snapshot_id)
+        return is_known and is_small_snapshot(self._snapshots.get_manifest(snapshot_id))
+
+    async def _complete_loads(
+        self,
+        entries: _Entries,
+        byte_count: int,
+        read_chunks: Callable[[], Awaitable[tuple[list[SealedChunk], float]]],
+    ) -> None:
+        """Complete entries at the padded end of read_chunks, which also returns its CPU time."""
+        start_time = time.monotonic()
+        chunks, cpu_seconds = await read_chunks()
         seconds = cpu_seconds if self._shares_cores else time.monotonic() - start_time
         end_time = start_time + self._padding.pad_duration(byte_count, seconds)
         await asyncio.sleep(end_time - time.monotonic())
-        for (key, (load, _)), chunk in zip(entries.items(), chunks, strict=True):
-            self.real_bytes += chunk.size * self.is_cached(key, load)
+        # The tiles of a small snapshot are derived faster than a node starts.
+        is_kept = not self._is_small(next(iter(entries))[0])
+        for (key, (load, group)), chunk in zip(entries.items(), chunks, strict=True):
+            if self.is_cached(key, load):
+                self.real_bytes += chunk.size
+                if is_kept and group.layout_number is not None:
+                    self._kept_chunks.add_chunk(key, chunk)
             complete_future(load, chunk)
 
     def _report_failure(self, snapshot_id: str, cause: Exception) -> RiverbendError:
