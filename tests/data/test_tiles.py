@@ -1,4 +1,5 @@
 import collections
+import hashlib
 import sys
 import tarfile
 
@@ -12,15 +13,18 @@ from riverbend.storage.format import MANIFEST_NAME
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.tiles import builder, heavy_region, sources
 from riverbend.storage.tiles.arrangement import arrange_members
+from riverbend.storage.tiles.groups import list_chunk_groups
 from riverbend.storage.tiles.layouts import list_tile_layouts
 from riverbend.storage.tiles.tile_set import (
     HEAVY_ROW_LIMIT,
     LANE_COUNT,
     LIGHT_ROW_LIMIT,
+    encode_arrays,
     get_offsets_name,
     get_presence_name,
     list_column_array_names,
 )
+from riverbend.storage.tiles.version import TILE_VERSION
 from riverbend.storage.writer import write_snapshot
 from tests.data.samples import SCHEMA, generate_table
 from tests.formats.archives import ARCHIVE_NAMES
@@ -273,12 +277,32 @@ def test_partition_is_found_only_if_it_has_all_admitted_rows():
     assert not by_type.has_columns({"visits": ["age"], "person": []})
 
 
-@pytest.mark.parametrize("archive_name", ARCHIVE_NAMES)
-def test_the_snapshot_of_each_release_has_tiles(tmp_path, archive_name):
+def open_archived_snapshot(directory, archive_name):
     with tarfile.open(ARCHIVE_DIRECTORY / archive_name) as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)
-        archive.extractall(tmp_path)
-    snapshot = open_snapshot(next(tmp_path.rglob(MANIFEST_NAME)).parent)
+        archive.extractall(directory)
+    return open_snapshot(min(directory.rglob(MANIFEST_NAME)).parent)
+
+
+def test_other_tiles_need_another_version(tmp_path):
+    """Replicas of one version divide a run, and a restarted node keeps that version's chunks."""
+    snapshot, digest = open_archived_snapshot(tmp_path / "a", "0.5.0.tar.xz"), hashlib.sha256()
+    digest.update(repr(list_chunk_groups(snapshot.schema)).encode())
+    for layout in list_tile_layouts(snapshot.schema):
+        digest.update(b"".join(encode_arrays(snapshot.get_tile_set(0, layout).arrays)))
+    # An import's own arrays may change, so only the division of its patients counts.
+    snapshot = write_visits(tmp_path, [100, 200, 400, 500, 600] * 9, segment_row_count=4_000)
+    for index in range(len(snapshot.segments)):
+        offsets = snapshot.get_tile_set(index, list_tile_layouts(SCHEMA)[0]).arrays[
+            "visits/offsets"
+        ]
+        digest.update(offsets.tobytes())
+    assert (TILE_VERSION, digest.hexdigest()[:16]) == (1, "88bfa8bf2486412e")
+
+
+@pytest.mark.parametrize("archive_name", ARCHIVE_NAMES)
+def test_the_snapshot_of_each_release_has_tiles(tmp_path, archive_name):
+    snapshot = open_archived_snapshot(tmp_path, archive_name)
     check_all_layouts(snapshot)
     # A pool reads the last rows of another segment, in any form that a release has stored.
     for column in snapshot.columns.values():

@@ -43,6 +43,9 @@ if any("compute.worker" in item for item in sys.orig_argv):
     {}
 """
 FAULTS = {
+    "another tile version": """from riverbend.owner.compute import tasks
+    from riverbend.storage.tiles import version
+    version.TILE_VERSION += 1""",
     "crash": "replace_compiler('import os; os.abort()')",
     "hang": """replace_compiler('import time; time.sleep(600)')
     compiled_plans.COMPILER_TIMEOUT_SECONDS = 0.3""",

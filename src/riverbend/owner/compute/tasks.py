@@ -18,6 +18,7 @@ from riverbend.protocol.encoding import Count, Name, Signed
 from riverbend.protocol.ledger import IntegrationEntry
 from riverbend.protocol.owner_calls import FileName, SnapshotId
 from riverbend.storage.array_groups import ArrayGroup
+from riverbend.storage.tiles.version import TILE_VERSION
 from riverbend.system.errors import RiverbendError
 
 MAX_BATCH_COUNT = 64
@@ -161,6 +162,8 @@ class ComputePartials(Call[Computed], frozen=True):
     publication_id: str = ""
     # Whether the reply has exact values in place of candidates even with one part.
     omits_candidates: bool = False
+    # The leader's, since the tiles of two versions may have a patient in different parts.
+    tile_version: Count = TILE_VERSION
 
     def __post_init__(self) -> None:
         if self.part_index >= self.part_count:

@@ -43,6 +43,7 @@ from riverbend.protocol.envelope import seal_values
 from riverbend.query.limits import raise_recursion_limit
 from riverbend.storage.format import SnapshotError
 from riverbend.storage.snapshot import Snapshot
+from riverbend.storage.tiles.version import TILE_VERSION
 from riverbend.storage.tiles.writer import serve_tile_task
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.cores import lower_priority, read_core_wait_seconds
@@ -238,6 +239,10 @@ class _Worker:
         # Adding the parts reads no rows.
         if not task.exact_parts:
             is_compiled = reads_tiles(task, plans.snapshot)
+            if is_compiled and task.tile_version != TILE_VERSION:
+                raise tasks.NotCompiledError(
+                    f"the task has tile version {task.tile_version}, expected {TILE_VERSION}"
+                )
             if is_compiled and not (compiled := self._find_compiled(task, code, statistic)):
                 raise tasks.NotCompiledError("this replica has not compiled the plan")
             limits = (compiled or statistic).limits

@@ -32,9 +32,6 @@ from numpy.typing import NDArray
 
 from riverbend.storage.format import ARRAY_ALIGNMENT, FILE_PADDING, StoredColumn
 
-# Increment this with each change of the arrays that a snapshot gives. Replicas with different
-# versions may have a patient in different segments, so they never share a run or a chunk.
-TILE_VERSION = 1
 LANE_COUNT = 32
 LIGHT_ROW_LIMIT, HEAVY_ROW_LIMIT = 128, 512
 SEEDS_NAME, PARTITIONS_NAME, CAPACITY_NAME = "seeds", "partitions", "capacity"

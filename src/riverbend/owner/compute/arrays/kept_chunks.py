@@ -9,7 +9,7 @@ from typing import NamedTuple
 from riverbend.owner.compute.tasks import ChunkKey
 from riverbend.storage.checksums import CheckedRange
 from riverbend.storage.sealed_chunks import SealedChunk
-from riverbend.storage.tiles.tile_set import TILE_VERSION
+from riverbend.storage.tiles.version import TILE_VERSION
 from riverbend.system.descriptor_store import DescriptorStore
 
 
