@@ -1,12 +1,14 @@
 PYTHON ?= python3
 BIN := .venv/bin
-INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check \
+INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --no-compile \
 	--constraint requirements.lock --editable
 # The editable install compiles the kernels, so a changed C source installs again.
 BUILD_INPUTS := pyproject.toml requirements.lock $(wildcard setup.py) \
 	$(shell find src -name '*.[ch]')
 # pip compiles no editable source, and without bytecode each node process would compile it again.
 COMPILE := $(BIN)/python -m compileall -q src
+# pip would use one core for this. Like pip, it ignores the files that do not compile.
+COMPILE_LIBRARIES := $(BIN)/python -W ignore -m compileall -qq -j 0 .venv/lib || true
 
 .PHONY: install demo test lint format lock
 
@@ -43,9 +45,11 @@ $(BIN)/python:
 .venv/installed: $(BUILD_INPUTS) | $(BIN)/python
 	@echo "Installing Riverbend into .venv"
 	@$(INSTALL) .
+	@$(COMPILE_LIBRARIES)
 	@touch $@
 
 .venv/installed-test: $(BUILD_INPUTS) | $(BIN)/python
 	@echo "Installing Riverbend and its test tools into .venv"
 	@$(INSTALL) '.[test]'
+	@$(COMPILE_LIBRARIES)
 	@touch .venv/installed $@
