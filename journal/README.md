@@ -16,6 +16,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [The Year benchmark](year.md)
 - [Reuse, refinement and takeover](reuse.md)
 - [Pacing, and the committed day](pacing.md)
+- [Ballots: nobody pays for a run that cannot be complete](ballots.md)
 - [Composition](composition.md)
 - [Bias that a result did not show](cut-off-counts.md)
 - [Intervals that cover what a row limit cuts off](row-limit-intervals.md)

@@ -41,9 +41,9 @@ def approve_study(cluster, request, hospitals=None):
 
 
 def run_study(cluster, request, **arguments):
-    """Return the result, once each contributor has settled its debit."""
+    """Return the result of those who can pay, once each has settled its debit."""
     with cluster.connect(request.author) as client:
-        result = client.wait_for_result(client.submit_run(request.id, **arguments).id)
+        result = client.execute_run(request.id, min_contributors=1, **arguments)
     for hospital in result.contributors:
         wait_for_settlement(cluster, hospital)
     return result

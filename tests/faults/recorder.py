@@ -244,6 +244,7 @@ class Recorder:
                 run.deadline_seconds,
                 run.idempotency_key,
                 reuse=run.reuse,
+                min_contributors=run.min_contributors,
             )
 
         operation = history.RunSubmission(

@@ -41,6 +41,8 @@ class RunPlan(msgspec.Struct, frozen=True):
     deadline_seconds: float
     minimum_age: int | None = None
     reuse: bool | None = None
+    # With 1, each hospital's own rule decides, and the checker explains every exclusion.
+    min_contributors: int | str | None = 1
 
 
 def build_run_plan(researcher, request_id, **fields):

@@ -18,11 +18,11 @@ from riverbend.protocol import (
     owner_calls,
     snapshot_calls,
 )
+from riverbend.protocol.ballots import ReleaseRounds
 from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.documents import compute_request_id
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.network_records import MembershipDocument, NetworkRecords
-from riverbend.protocol.reservations import ReserveDebits
 from riverbend.protocol.uploads import UploadSlice
 from riverbend.system.configuration import Member
 from tests.fuzz import corpus
@@ -126,7 +126,7 @@ class CallGenerator:
             hub_calls.GetRunStatus(self._run_ids[-1], rng.random() < 0.5, 0.01),
             hub_calls.ListRuns(request_id, None, self._run_ids[-1], 10),
             hub_calls.ListDatasets([DATASET]),
-            ReserveDebits(request_id, {run.idempotency_key: run.epsilon}, [DATASET]),
+            ReleaseRounds(request_id, [run.idempotency_key]),
             hub_calls.ListAbsentOwners(),
             hub_calls.ListApprovals(),
         ]

@@ -15,11 +15,12 @@ from riverbend.hub.gateway.returns import verify_record
 from riverbend.hub.listings import Listings
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import HubState
-from riverbend.hub.state.run import Phase
+from riverbend.hub.state.run import ClockReading, Phase
 from riverbend.hub.state.verdicts import build_run
 from riverbend.migrations import hub_schema
 from riverbend.model.request_file import validate_draft
 from riverbend.node.store import Command, StoreRevocations
+from riverbend.privacy.limits import RequestPrices
 from riverbend.protocol import hub_calls
 from riverbend.protocol.budgets import BudgetStatus, Policy
 from riverbend.protocol.catalogs import CatalogDocument
@@ -231,8 +232,8 @@ def generate_input(rng, state):
         (commands.StartSession(build_leader(owner), rng.randbytes(16)), 2),
         (OwnerReport(owner, replace(report, number=record.report_number + 1)), 12),
         (commands.ShareDeadlines(STORE, is_set, [(1, 1000)]), 1),
-        (commands.ReserveRuns("rika", "request", dict.fromkeys(run_ids, 1), [owner]), 1),
-        (commands.ExpireReservations(run_ids), 1),
+        (commands.EndWaits(STORE, 99, [owner], [rng.randrange(9)], [], ClockReading()), 1),
+        (commands.ReleaseHolds(run_ids), 1),
         (commands.EndSyncWindow(STORE), 2),
         (build_confirmation(state), 4),
         (commands.ReopenRun(STORE, rng.choice(run_ids), is_set), 2),
@@ -274,9 +275,11 @@ def build_command(value, pair, blobs, due_run_ids=()):
         if not pair.state.requests.find_state(run.request_id):
             raise NotFoundError(run.request_id)
         request = Listings(pair.state).load_document(run.request_id)
-        RunLimits(decode(request.payload, RequestDocument)).check_run(run)
+        RunLimits(document := decode(request.payload, RequestDocument)).check_run(run)
         admission = commands.Admission.from_document(value.run, run, 1, 0)
         admission = replace(admission, attempt_id=value.attempt_id, is_key_new=value.is_key_new)
+        terms, min_count = RequestPrices(document).build_terms(run), batch.number % 4 - 1
+        admission = replace(admission, terms=terms, min_contributors=min_count)
         return replace(batch, admissions=[admission])
     if isinstance(value, commands.AddRequest):
         validate_draft(decode(value.request.payload, RequestDocument).draft)

@@ -7,14 +7,14 @@ import collections
 import itertools
 import random
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from riverbend.consensus.database import open_memory_database
 from riverbend.hub.blobs.format import Extent
 from riverbend.hub.gateway.reports import pack_report
 from riverbend.hub.state import commands
 from riverbend.hub.state.machine import HubState
-from riverbend.hub.state.run import Run
+from riverbend.hub.state.run import Run, decode_document
 from riverbend.migrations import hub_format6
 from riverbend.migrations.format5.closures import ClosureDocument
 from riverbend.migrations.format5.hub import commands as old_commands
@@ -24,6 +24,7 @@ from riverbend.migrations.format5.hub.run import Phase
 from riverbend.migrations.format5.hub.run import Run as OldRun
 from riverbend.migrations.format5.hub.verdicts import build_run as build_old_run
 from riverbend.migrations.schema import create_memory_database
+from riverbend.privacy.limits import PriceTerms
 from riverbend.protocol.budgets import BudgetStatus, Policy
 from riverbend.protocol.documents import compute_request_id
 from riverbend.protocol.encoding import Signed, decode, encode
@@ -39,7 +40,7 @@ OWNERS = ("a", "b", "c", "d")
 STEP_COUNT = 150
 # These are current after every command, and the others only after a flush.
 _TABLES = ("runs", "closures", "blobs", "erasures", "receipts", "missing_partials", "decisions")
-_FLUSHED_TABLES = ("owners", "budgets", "datasets", "requests", "reserved_runs")
+_FLUSHED_TABLES = ("owners", "budgets", "datasets", "requests")
 _PLAIN_FIELDS = (
     *("sequence", "id", "researcher", "signed", "admitted_at", "owners", "answers", "phase"),
     *("generation", "opened_at", "is_resumed", "may_resume", "kept_owners", "follows_loss"),
@@ -95,7 +96,7 @@ def pack_old_report(owner, report, store_item):
     if receipt and any(partials):
         receipt = store_item(receipt)
     answers = [replace(item, partial=b"") for item in report.answers]
-    report = replace(report, receipt=None, answers=answers)
+    report = replace(report, receipt=None, answers=answers, load=())
     return old_commands.LoggedReport(owner, report, receipt, partials)
 
 
@@ -175,6 +176,21 @@ class Comparison:
         self._unflushed_database = open_memory_database(self._new_database.serialize("main"))
         self._unflushed.open(self._unflushed_database)
         self._open_new_state()
+        self._check_converted_prices()
+
+    def _check_converted_prices(self):
+        """Each pending answer and each reservation counts once."""
+        old, expected = self._old, collections.Counter()
+        for run in old.runs.running.values():
+            epsilon = decode_document(run.signed).epsilon
+            expected.update({f"{name}/visits": epsilon for name in run.list_owners("pending")})
+        for run_id in old.reservations.list_leased_ids():
+            row = old.reservations.rows[run_id]
+            expected.update(dict.fromkeys(row.datasets, row.epsilon))
+            self.path_counts["reservation converted"] += 1
+        accounts = self._new.prices.accounts
+        totals = {name: item.total for name, item in accounts.items() if item.total}
+        assert totals == expected, "the prices differ"
 
     def _open_new_state(self):
         self._new = HubState()
@@ -237,6 +253,8 @@ class Comparison:
         document = self._draw_document(is_new=self._draw_chance(0.6))
         admission = commands.Admission.from_document(wrap_document(document), document, 1, 0)
         attempt = Attempt(self._old.generations.current, self._random.choice([0, 0, 1]))
+        terms = PriceTerms(self._request_id, "rika", document.epsilon, document.datasets)
+        admission = replace(admission, terms=terms)
         return replace(admission, attempt_id=attempt.encode_id(), is_key_new=self._draw_chance(0.8))
 
     def _draw_answer(self, owner):
@@ -255,7 +273,7 @@ class Comparison:
             record.report_number + 1,
             Signed(b"receipt %d" % number, b"", b"") if self._draw_chance(0.8) else None,
             first_position=2,
-            budgets=[BudgetStatus(dataset, 2027, Policy(number)) for dataset in datasets],
+            budgets=[BudgetStatus(dataset, 2027, Policy(10**9 + number)) for dataset in datasets],
             **fields,
         )
 
@@ -284,8 +302,11 @@ class Comparison:
 
     def _apply_groups(self, groups, expired_ids=(), admissions=()):
         batch = commands.ApplyBatch(STORE, next(self._numbers), expired_ids, admissions)
-        batches = (replace(batch, report_groups=[pair[i] for pair in groups]) for i in range(2))
-        return self._apply(*batches)
+        old_admissions = [astuple(item)[:-2] for item in admissions]
+        return self._apply(
+            replace(batch, report_groups=[pair[0] for pair in groups]),
+            replace(batch, admissions=old_admissions, report_groups=[pair[1] for pair in groups]),
+        )
 
     def _apply_batch(self):
         admissions = [self._draw_admission() for _ in range(self._random.choice([0, 0, 0, 1, 3]))]
@@ -380,9 +401,11 @@ class Comparison:
         self._apply(commands.RefuseRunAttempts(self._draw_document(is_new=True).compute_id()))
 
     def _reserve_run(self):
+        """Only format 5 has reservations. The conversion makes holds of them."""
         document = self._draw_document(is_new=True)
-        fields = ({document.compute_id(): 1}, list(document.datasets), 0, (OWNERS[0],))
-        self._apply(commands.ReserveRuns("rika", self._request_id, *fields))
+        if not self._new:
+            fields = ({document.compute_id(): 1}, list(document.datasets))
+            self._apply(old_commands.ReserveRuns("rika", self._request_id, *fields))
 
     def _set_membership(self):
         number = self._apply(commands.DrawChangeNumber(0))

@@ -60,7 +60,9 @@ def _pass_any_reason(pack_answer, answer, store_item):
 
 
 def _drop_old_answers(convert_tables, old, database, epoch):
-    database.execute("DELETE FROM answer_batches")
+    with inject_bug(replace_result(type(old.runs), "compact_answers")):
+        database.execute("DELETE FROM answer_batches")
+        convert_tables(old, database, epoch)
 
 
 BUGS = {

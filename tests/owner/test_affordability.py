@@ -6,7 +6,6 @@ import calendar
 import datetime
 import functools
 import itertools
-import math
 import random
 import re
 from decimal import Decimal
@@ -22,9 +21,10 @@ from riverbend.client.base import BaseClient
 from riverbend.client.models import build_spending
 from riverbend.model.epsilon import parse_epsilon, to_decimal
 from riverbend.privacy.charges import Charge
+from riverbend.privacy.limits import Limits, OpenCharges, RequestPrices
 from riverbend.protocol.hub_calls import Outcome
 from riverbend.protocol.owner_calls import SpendingRows
-from riverbend.protocol.reservations import OpenDebits
+from tests.hub.harness import build_run
 from tests.owner.state_harness import UNIT, OwnerHarness, build_request
 from tests.owner.test_pacing import set_day
 
@@ -123,7 +123,8 @@ def test_quotes_and_refusals_name_what_the_hospital_would_pay(seed):
         if not (decline := pricing.find_decline(budget, [5 * UNIT])):
             assert not submit_run(5 * UNIT)
             continue
-        message = str(pricing.build_refusal([decline], 1))
+        run = build_run(key[0], epsilon=5 * UNIT, datasets=(budget.dataset,))
+        message = str(pricing.build_refusal(run, {budget.dataset: decline.reason}, [budget], 0))
         advice = re.search(r"epsilon of at most ([\d.]+)", message)
         assert not (advice and submit_run(parse_epsilon(advice[1])))
         least_declined = 1 + bisect.bisect_right(
@@ -158,28 +159,28 @@ def test_declines_and_charges_are_those_of_the_hospital(seed):
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_run_that_fits_after_the_open_debits_is_not_declined_after_their_runs(seed):
+def test_runs_that_the_hub_admits_together_are_debited_in_any_order(seed):
     history = History(seed)
     budget = history.report_budget()
+    limits = Limits(budget)
     for _ in range(15):
-        pricing, request_id, researcher = history.choose_pricing()
-        owner, open_debits = history.owner.copy(), []
-        for _ in range(history.random.choice([1, 3])):
-            other, *key = history.choose_pricing()
-            counts = history.random.choice([(5, 9, 20), (1, 2, 2, 3)])
-            epsilons = [other.find_max_epsilon(budget) // count + 1 for count in counts]
-            for epsilon in epsilons:
-                history.submit_run(owner, *key, epsilon)
-            flags = key[0] == request_id, key[1] == researcher, bool(other.request.draft.paced)
-            totals = len(epsilons), sum(epsilons), math.ceil(math.hypot(*epsilons))
-            caps = [budget.policy.request_cap, budget.policy.get_researcher_cap(key[1])]
-            max_charge = min((cap for cap in caps if cap is not None), default=None)
-            open_debits.append(OpenDebits(budget.dataset, *flags, *totals, max_charge))
-        remainder = functools.reduce(pricing.add_open_debits, open_debits, budget)
-        # As in the client, it must also fit without them.
-        epsilon = min(map(pricing.find_max_epsilon, (budget, remainder)))
-        if epsilon and not pricing.find_decline(remainder, [epsilon], is_worst_case=True):
-            assert not history.submit_run(owner, request_id, researcher, epsilon)
+        admitted, others = [], OpenCharges()
+        pricings = [history.choose_pricing() for _ in range(history.random.choice([1, 3]))]
+        for _ in range(12):
+            pricing, *key = history.random.choice(pricings)
+            limit = pricing.find_max_epsilon(budget)
+            share = history.random.choice([0.05, 0.1, 0.35, 0.5, 1, 1.105, 1.11])
+            epsilon = min(max(int(limit * share), 1), 5 * UNIT)
+            terms = RequestPrices(pricing.request).build_plain_terms(*key, epsilon, ())
+            charge = limits.compute_charge(terms, epsilon)
+            if not limits.find_exceeded_limit(terms, [charge], others):
+                others.add_charge(terms, charge)
+                admitted.append((*key, epsilon))
+            elif limits.find_exceeded_limit(terms, [charge], OpenCharges(), is_best_case=True):
+                assert history.submit_run(history.owner.copy(), *key, epsilon)
+        owner = history.owner.copy()
+        history.random.shuffle(admitted)
+        assert not any(history.submit_run(owner, *run) for run in admitted)
 
 
 @pytest.mark.parametrize("seed", range(40))
@@ -238,10 +239,10 @@ def test_no_request_spends_more_than_its_preview(seed):
             test_declines_and_charges_are_those_of_the_hospital,
         ),
         (
-            RunPricing,
-            "add_open_debits",
-            lambda _pricing, budget, _debits: budget,
-            test_run_that_fits_after_the_open_debits_is_not_declined_after_their_runs,
+            OpenCharges,
+            "add_charge",
+            lambda *_: None,
+            test_runs_that_the_hub_admits_together_are_debited_in_any_order,
         ),
         (
             forecasts,

@@ -88,7 +88,7 @@ def test_a_cluster_moves_and_its_ledger_verifies(create_cluster, tmp_path):
         request = data_owner.approve_request(rika.submit_request(source).id)
 
         def get_exclusions(epsilon):
-            return rika.wait_for_result(rika.submit_run(request.id, epsilon=epsilon).id).excluded
+            return rika.execute_run(request.id, epsilon=epsilon, min_contributors=1).excluded
 
         assert get_exclusions(5) == {}
         budget = data_owner.set_policy(DATASET, accountant="zcdp")

@@ -102,7 +102,7 @@ def test_concurrent_equal_runs_wait_for_the_first(cluster, rika):
 def test_repeating_an_incomplete_run_charges_only_the_missing_hospital(cluster, rika, owner):
     request_id = integrate_request(cluster)
     owner.set_policy(cluster.datasets[0], request_cap=0)
-    first = execute_run(rika, request_id)
+    first = execute_run(rika, request_id, min_contributors=1)
     owner.set_policy(cluster.datasets[0], request_cap="default")
     second = execute_run(rika, request_id, reuse=True)
     assert (first.state, second.state) == ("incomplete", "complete")

@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures
 import contextlib
 import datetime
+import functools
 from decimal import Decimal
 
 import pytest
@@ -12,15 +13,13 @@ from msgspec.structs import replace
 from riverbend import ConflictError, InvalidRequestError, OverloadedError, UnavailableError
 from riverbend.audit.export import export_ledger
 from riverbend.audit.verify import verify_export
-from riverbend.client import affordability, run_sender
+from riverbend.client import affordability
 from riverbend.client.accuracy_plans import RefinementPlan
 from riverbend.client.asynchronous import AsyncClient
 from riverbend.client.result_store import ResultStore
-from riverbend.model.epsilon import parse_epsilon
 from riverbend.owner.state.cap_usage import MAX_LISTED_KEY_COUNT
+from riverbend.protocol.ballots import ReleaseRounds
 from riverbend.protocol.documents import compute_run_id
-from riverbend.protocol.hub_calls import OWNER_SILENCE_SECONDS
-from riverbend.protocol.reservations import ReserveDebits
 from tests.cli import conftest as cli_fixtures
 from tests.cli.test_interrupted_spending import LOGISTIC
 from tests.console.studies import approve_study, interrupt_fit, stop_groups, submit_study
@@ -130,7 +129,7 @@ def test_refinement_without_room_for_two_draws_is_planned_at_its_full_price(
 
 
 @pytest.mark.parametrize("is_free", [False, True])
-def test_refinement_waits_for_an_earlier_run_unless_it_is_free(zcdp_cluster, zcdp_clients, is_free):
+def test_refinement_takes_nothing_from_an_earlier_run(zcdp_cluster, zcdp_clients, is_free):
     rika, owner = zcdp_clients
     sql = f"{COUNT_SQL} WHERE age > {10 + is_free}"
     request = approve_request(zcdp_cluster, rika, noise="gaussian", shared=True, sql=sql)
@@ -138,18 +137,11 @@ def test_refinement_waits_for_an_earlier_run_unless_it_is_free(zcdp_cluster, zcd
     # The increment from 0.4 to 0.447 costs a quarter of that, as a run at 0.2 does.
     set_request_cap(owner, rika, round(paid * Decimal("1.35"), 6))
     margin = float(rika.quote_margin(request.id, 1000).epsilon) * 1000 / (0.3 if is_free else 0.447)
-    client = rika.asynchronous
-
-    async def refine_behind_reservation():
-        call = ReserveDebits(request.id, {"earlier": parse_epsilon("0.2")}, DATASETS)
-        await client.call_hub(call)
-        task = asyncio.create_task(client.submit_run(request.id, margin=margin))
-        done, _ = await asyncio.wait([task], timeout=10 if is_free else 2)
-        await client.call_hub(replace(call, datasets=[]))
-        return bool(done), await task
-
-    is_immediate, run = rika.run_coroutine(refine_behind_reservation())
-    assert is_immediate == is_free and not rika.wait_for_result(run.id).excluded
+    with stop_groups(zcdp_cluster, "hospital-01"):
+        earlier = rika.submit_run(request.id, epsilon="0.2", reuse=False, deadline_seconds=300)
+    # The cap has room for only one of the two new draws, so the refinement must use the other.
+    assert not rika.execute_run(request.id, margin=margin).excluded
+    assert not rika.wait_for_result(earlier.id).excluded
 
 
 @pytest.mark.parametrize("has_stored_report", [True, False])
@@ -190,7 +182,7 @@ def test_keyed_margin_without_progress_stays_ended(cluster, rika, owner, monkeyp
 
 
 def test_keyed_margin_whose_refinement_was_refused_stays_ended(cluster, rika, owner, monkeypatch):
-    request, submit_run = approve_request(cluster, rika), AsyncClient._send_checked_run
+    request, submit_run = approve_request(cluster, rika), AsyncClient._submit_run
     target = 2 * rika.quote_margin(request.id, 1).best_margins["n"]
     target /= rika.execute_run(approve_request(cluster, rika).id).rows[0]["n"]
 
@@ -201,7 +193,7 @@ def test_keyed_margin_whose_refinement_was_refused_stays_ended(cluster, rika, ow
 
     options = {"relative_margin": target, "idempotency_key": "table-2"}
     with cluster.connect("rika") as other_client, monkeypatch.context() as patch:
-        patch.setattr(AsyncClient, "_send_checked_run", lower_cap)
+        patch.setattr(AsyncClient, "_submit_run", lower_cap)
         first = rika.execute_run(request.id, **options)
     assert "request_cap" in first.accuracy.cause
     charge = get_charge(owner, request)
@@ -431,21 +423,59 @@ def test_concurrent_fits_of_several_clients_pay_only_for_whole_fits(cluster, rik
 
 
 @pytest.mark.parametrize("options", [{"margin": 50}, {}])
-def test_margin_is_checked_against_an_open_run_of_another_client(cluster, rika, owner, options):
+def test_run_is_checked_against_an_open_run_of_another_client(cluster, rika, owner, options):
     request = approve_request(cluster, rika)
     set_request_cap(owner, rika, rika.quote_margin(request.id, 50).epsilon if options else 1)
-    with cluster.connect("rika") as other_client, concurrent.futures.ThreadPoolExecutor() as pool:
-        with stop_groups(cluster, "hospital-01"):
-            options = options | {"deadline_seconds": 300, "idempotency_key": "first"}
-            run = rika.submit_run(request.id, **options)
-            call = pool.submit(other_client.submit_run, request.id, margin=50, deadline_seconds=300)
-            # The hub finds the hospital silent meanwhile.
-            assert not concurrent.futures.wait([call], OWNER_SILENCE_SECONDS + 1).done
-            assert other_client.submit_run(request.id, **options).id == run.id
-        with pytest.raises(ConflictError, match="Nothing was charged"):
-            call.result()
+    with cluster.connect("rika") as other_client:
+        run = rika.submit_run(request.id, **options, idempotency_key="first")
+        with pytest.raises((ConflictError, InvalidRequestError), match="Nothing was charged"):
+            other_client.submit_run(request.id, **options)
+        assert other_client.submit_run(request.id, **options, idempotency_key="first").id == run.id
     assert rika.wait_for_result(run.id).state == "complete"
     assert len(rika.list_runs(request_id=request.id)) == 1
+
+
+def test_burst_past_a_limit_pays_only_for_complete_runs(cluster, rika, owner):
+    request = approve_request(cluster, rika)
+    set_request_cap(owner, rika, "0.2")
+
+    async def execute_runs():
+        calls = [rika.asynchronous.execute_run(request.id, epsilon="0.01") for _ in range(45)]
+        return await asyncio.gather(*calls, return_exceptions=True)
+
+    outcomes = rika.run_coroutine(execute_runs())
+    states = [item.state for item in outcomes if not isinstance(item, ConflictError)]
+    assert states == ["complete"] * 20
+    with cluster.connect("hospital-02-owner-1") as other_owner:
+        assert other_owner.get_spending(DATASETS[1]).by_request[request.id] == Decimal("0.2")
+
+
+def test_refusal_names_the_hospital_and_how_to_go_on(cli, cluster, rika, owner):
+    request = approve_request(cluster, rika)
+    set_request_cap(owner, rika, "0.5")
+    message = (
+        r"hospital-01/visits would decline the run as request_cap: .* Nothing was charged\. Leave "
+        r"out hospital-01/visits, or set min_contributors to 1 .* epsilon of at most 0\.5$"
+    )
+    with pytest.raises(ConflictError, match=message):
+        rika.submit_run(request.id, idempotency_key="key")
+    with pytest.raises(ConflictError, match="fewer than min_contributors=2"):
+        rika.submit_run(request.id, min_contributors=2)
+    assert rika.list_runs(request_id=request.id) == []
+    options = "--idempotency-key=key", "--no-wait", "--profile", cluster.get_profile_path("rika")
+    run = cli.read_json("run", "submit", request.id, "--min-contributors=1", *options)
+    assert rika.wait_for_result(run["id"]).excluded == {"hospital-01": "request_cap"}
+
+
+def test_only_all_contributors_refuse_a_run_for_a_silent_hospital(cluster, rika, owner):
+    request = approve_request(cluster, rika)
+    assert rika.execute_run(request.id, min_contributors="all").state == "complete"
+    with stop_groups(cluster, "hospital-01"):
+        with pytest.raises(ConflictError, match=r"hospital-01/visits is silent.*Nothing was"):
+            rika.submit_run(request.id, min_contributors="all")
+        run = rika.submit_run(request.id, min_contributors=2, deadline_seconds=300)
+    assert rika.wait_for_result(run.id).state == "complete"
+    assert get_charge(owner, request) == 2
 
 
 def test_open_runs_of_a_hospital_that_is_down_refuse_no_margin(cluster, rika, owner):
@@ -458,14 +488,14 @@ def test_open_runs_of_a_hospital_that_is_down_refuse_no_margin(cluster, rika, ow
     assert {rika.wait_for_result(run.id).state for run in runs} == {"complete"}
 
 
-def test_hospital_that_returns_is_not_asked_for_a_run_that_has_passed_it(cluster, rika, owner):
+def test_hospital_that_returns_debits_a_run_that_has_passed_it_last(cluster, rika, owner):
     request = approve_request(cluster, rika)
     set_request_cap(owner, rika, "1")
     with stop_groups(cluster, "hospital-01"):
         runs = [rika.submit_run(request.id, deadline_seconds=300)]
         runs.append(rika.submit_run(request.id, margin=50, reuse=False, deadline_seconds=8))
     exclusions = [rika.wait_for_result(run.id).excluded for run in runs]
-    assert exclusions == [{}, {"hospital-01": "deadline"}]
+    assert exclusions in ([{}, {"hospital-01": reason}] for reason in ("deadline", "request_cap"))
 
 
 def test_checked_runs_of_a_hospital_that_is_down_refuse_no_margin(
@@ -473,7 +503,6 @@ def test_checked_runs_of_a_hospital_that_is_down_refuse_no_margin(
 ):
     request, runs = approve_request(cluster, rika), []
     set_request_cap(owner, rika, rika.quote_margin(request.id, 50).epsilon)
-    monkeypatch.setattr(run_sender, "RESERVATION_LEASE_SECONDS", 3)
     with stop_groups(cluster, "hospital-01"), contextlib.suppress(OverloadedError):
         for seconds in (300, 0.5):
             runs.append(rika.submit_run(request.id, margin=50, deadline_seconds=seconds))
@@ -570,178 +599,37 @@ def test_hospital_that_misses_the_retry_too_has_not_paid_in_vain(cluster, rika):
     assert set(fit.contributors) == set(fit.charges)
 
 
-def test_later_plain_run_takes_nothing_that_a_fit_has_reserved(cluster, rika, owner, monkeypatch):
-    request, other = approve_request(cluster, rika, **LOGISTIC), approve_request(cluster, rika)
+@pytest.mark.parametrize("reuse", [False, True])
+def test_later_run_takes_nothing_that_a_fit_holds(cluster, rika, owner, monkeypatch, reuse):
+    request = approve_request(cluster, rika, **LOGISTIC)
+    other = approve_request(cluster, rika, sql=f"{COUNT_SQL} WHERE age > {17 + reuse}")
     cap = owner.get_spending(DATASETS[0]).by_researcher.get("rika", 0) + Decimal("1.2")
     owner.set_policy(DATASETS[0], researcher_cap=cap)
     wait_until(lambda: rika.list_datasets(DATASETS[:1])[0].budget.researcher_cap == cap)
     submit_run, calls = AsyncClient.submit_run, []
 
-    async def submit_after_plain_runs(client, *arguments, **options):
+    async def submit_after_other_calls(client, *arguments, **options):
+        if arguments[-1] == "a/2" and len(calls) == 1:
+            raise UnavailableError("injected failure of the second call")
         if arguments[-1] == "a/2":
-            small_run = await submit_run(client, other.id, epsilon="0.15")
+            small_run = await submit_run(client, other.id, epsilon="0.15", reuse=reuse)
             assert not (await client.wait_for_result(small_run.id)).excluded
-            calls.append(pool.submit(other_client.execute_run, other.id, epsilon="0.5"))
+            execute_run = functools.partial(other_client.execute_run, reuse=reuse)
+            calls.append(pool.submit(execute_run, other.id, epsilon="0.5"))
+            # The failure of a concurrent call with the fit's id ends no hold.
+            with pytest.raises(UnavailableError, match="injected"):
+                await client.fit_model(request.id, fit_id="a")
             await asyncio.to_thread(concurrent.futures.wait, calls, 2)
         return await submit_run(client, *arguments, **options)
 
-    monkeypatch.setattr(AsyncClient, "submit_run", submit_after_plain_runs)
+    monkeypatch.setattr(AsyncClient, "submit_run", submit_after_other_calls)
     with cluster.connect("rika") as other_client, concurrent.futures.ThreadPoolExecutor() as pool:
         try:
-            fit, result = rika.fit_model(request.id, fit_id="a"), calls[0].result()
+            assert not rika.fit_model(request.id, fit_id="a").excluded
+            with pytest.raises(ConflictError, match="researcher_cap"):
+                calls[0].result()
         finally:
             owner.set_policy(DATASETS[0], researcher_cap="default")
-    assert not fit.excluded and result.excluded == {"hospital-01": "researcher_cap"}
-
-
-def test_repeated_plain_run_takes_nothing_that_a_fit_has_reserved(
-    cluster, rika, owner, monkeypatch
-):
-    request, other = approve_request(cluster, rika, **LOGISTIC), approve_request(cluster, rika)
-    cap = owner.get_spending(DATASETS[0]).by_researcher.get("rika", 0) + Decimal("1.2")
-    owner.set_policy(DATASETS[0], researcher_cap=cap)
-    wait_until(lambda: rika.list_datasets(DATASETS[:1])[0].budget.researcher_cap == cap)
-    submit_run, check_lease = AsyncClient.submit_run, AsyncClient._check_lease
-    calls, checked_keys = [], []
-
-    async def record_check(client, run, *arguments, **options):
-        checked_keys.append(run.idempotency_key)
-        return await check_lease(client, run, *arguments, **options)
-
-    async def submit_after_repeated_run(client, *arguments, **options):
-        if arguments[-1] == "a/2":
-            # A client that was killed while it waited leaves this reservation.
-            await client.call_hub(ReserveDebits(other.id, {"key": parse_epsilon("0.5")}, DATASETS))
-            execute_run = other_client.execute_run
-            calls.append(pool.submit(execute_run, other.id, epsilon="0.5", idempotency_key="key"))
-            await asyncio.to_thread(wait_until, lambda: calls[0].done() or "key" in checked_keys)
-        return await submit_run(client, *arguments, **options)
-
-    monkeypatch.setattr(AsyncClient, "_check_lease", record_check)
-    monkeypatch.setattr(AsyncClient, "submit_run", submit_after_repeated_run)
-    with cluster.connect("rika") as other_client, concurrent.futures.ThreadPoolExecutor() as pool:
-        try:
-            fit, result = rika.fit_model(request.id, fit_id="a"), calls[0].result()
-        finally:
-            owner.set_policy(DATASETS[0], researcher_cap="default")
-    assert not fit.excluded and result.excluded == {"hospital-01": "researcher_cap"}
-
-
-def test_failed_call_keeps_the_reservation_of_a_concurrent_call_with_its_fit_id(
-    cluster, rika, monkeypatch
-):
-    request, other = approve_request(cluster, rika, **LOGISTIC), approve_request(cluster, rika)
-    submit_run, keys, reserved_epsilons = AsyncClient.submit_run, [], []
-
-    async def submit_after_failed_call(client, *arguments, **options):
-        keys.append(arguments[-1])
-        if keys == ["a/1", "a/2", "a/2"]:
-            raise UnavailableError("injected failure of the second call")
-        if keys == ["a/1", "a/2"]:
-            with pytest.raises(UnavailableError, match="injected"):
-                await client.fit_model(request.id, fit_id="a")
-            call = ReserveDebits(other.id, {"later": 1}, DATASETS)
-            debits = (await client.call_hub(call)).open_debits
-            reserved_epsilons.append(sum(item.epsilon_sum for item in debits))
-            await client.call_hub(replace(call, datasets=[]))
-        return await submit_run(client, *arguments, **options)
-
-    monkeypatch.setattr(AsyncClient, "submit_run", submit_after_failed_call)
-    rika.fit_model(request.id, fit_id="a")
-    assert reserved_epsilons[0] > 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a new round takes a lease")
-def test_failed_call_keeps_the_reservation_of_a_call_that_has_joined_its_round(
-    cluster, rika, monkeypatch
-):
-    request = approve_request(cluster, rika, **LOGISTIC)
-    client, waiting_ids = rika.asynchronous, asyncio.Queue()
-    call = ReserveDebits(request.id, {f"later/{number}": 1 for number in range(1, 5)}, DATASETS)
-
-    async def wait_until_cancelled(_client, run_id):
-        waiting_ids.put_nowait(run_id)
-        await asyncio.Future()
-
-    async def sum_epsilons_after_cancellation():
-        fits = []
-        for _ in range(2):
-            fits.append(asyncio.create_task(client.fit_model(request.id, fit_id="a")))
-            await asyncio.wait_for(waiting_ids.get(), 120)
-        fits[0].cancel()
-        await asyncio.wait(fits[:1])
-        debits = (await client.call_hub(call)).open_debits
-        await client.call_hub(replace(call, datasets=[]))
-        fits[1].cancel()
-        await asyncio.wait(fits)
-        return sum(item.epsilon_sum for item in debits if item.is_same_request)
-
-    with monkeypatch.context() as patch:
-        patch.setattr(AsyncClient, "wait_for_result", wait_until_cancelled)
-        epsilon_sum = rika.run_coroutine(sum_epsilons_after_cancellation())
-    rika.wait_for_result(compute_run_id("rika", request.id, "a/1"))
-    assert epsilon_sum >= len(DATASETS) * parse_epsilon("0.875")
-
-
-@pytest.mark.parametrize("is_answered", [False, True])
-def test_fit_counts_a_run_that_was_admitted_during_its_check(
-    cluster, rika, owner, monkeypatch, is_answered
-):
-    request = approve_request(cluster, rika, **LOGISTIC)
-    # No other test has stored an answer to this SQL.
-    sql = f"{COUNT_SQL} WHERE age > {17 + is_answered}"
-    other = approve_request(cluster, rika, sql=sql, shared=True)
-    cap = owner.get_spending(DATASETS[0]).by_researcher.get("rika", 0) + Decimal("1.05")
-    owner.set_policy(DATASETS[0], researcher_cap=cap)
-    wait_until(lambda: rika.list_datasets(DATASETS[:1])[0].budget.researcher_cap == cap)
-    wait_for_earlier_runs, runs = AsyncClient._wait_for_earlier_runs, []
-
-    async def submit_run_after_wait(client, *arguments):
-        outcome = await wait_for_earlier_runs(client, *arguments)
-        if not runs:
-            runs.append(await client.submit_run(other.id, epsilon="0.3", reuse=True))
-            if is_answered:
-                await client.wait_for_result(runs[0].id)
-        return outcome
-
-    monkeypatch.setattr(AsyncClient, "_wait_for_earlier_runs", submit_run_after_wait)
-    try:
-        with pytest.raises(ConflictError, match="researcher_cap"):
-            rika.fit_model(request.id, fit_id="a")
-    finally:
-        owner.set_policy(DATASETS[0], researcher_cap="default")
-    assert get_charge(owner, request) == 0
-
-
-def test_spare_epsilon_of_a_fit_counts_a_run_that_was_admitted_during_its_check(
-    cluster, rika, owner, monkeypatch
-):
-    request = approve_request(cluster, rika, **LOGISTIC)
-    other = approve_request(cluster, rika, sql=f"{COUNT_SQL} WHERE age > 19", shared=True)
-    cap = owner.get_spending(DATASETS[0]).by_researcher.get("rika", 0) + Decimal("1.6")
-    owner.set_policy(DATASETS[0], researcher_cap=cap)
-    wait_until(lambda: rika.list_datasets(DATASETS[:1])[0].budget.researcher_cap == cap)
-    wait_for_earlier_runs, runs, calls = AsyncClient._wait_for_earlier_runs, [], []
-    call_hub = AsyncClient.call_hub
-
-    async def submit_run_after_wait(client, *arguments):
-        outcome = await wait_for_earlier_runs(client, *arguments)
-        if not runs:
-            runs.append(await client.submit_run(other.id, epsilon="0.3", reuse=True))
-            await client.wait_for_result(runs[0].id)
-        return outcome
-
-    async def record_reservation(client, call, *arguments, **options):
-        calls.extend([call] if isinstance(call, ReserveDebits) else [])
-        return await call_hub(client, call, *arguments, **options)
-
-    monkeypatch.setattr(AsyncClient, "_wait_for_earlier_runs", submit_run_after_wait)
-    monkeypatch.setattr(AsyncClient, "call_hub", record_reservation)
-    try:
-        assert not rika.fit_model(request.id, fit_id="a").excluded
-    finally:
-        owner.set_policy(DATASETS[0], researcher_cap="default")
-    assert 0 < calls[-1].spare_epsilons.same_researcher <= parse_epsilon("0.3")
 
 
 def test_retry_of_a_new_fit_has_a_new_key(cluster, rika, monkeypatch):
@@ -758,78 +646,27 @@ def test_retry_of_a_new_fit_has_a_new_key(cluster, rika, monkeypatch):
     assert rika.fit_model(request.id).retry_run_ids
 
 
-def test_fit_checks_its_rounds_again_once_its_lease_has_ended(cluster, rika, owner, monkeypatch):
+def test_fit_checks_its_rounds_again_once_its_hold_has_ended(cluster, rika, owner, monkeypatch):
     request, other = approve_request(cluster, rika, **LOGISTIC), approve_request(cluster, rika)
     cap = owner.get_spending(DATASETS[0]).by_researcher.get("rika", 0) + Decimal("1.2")
     owner.set_policy(DATASETS[0], researcher_cap=cap)
     wait_until(lambda: rika.list_datasets(DATASETS[:1])[0].budget.researcher_cap == cap)
     wait_for_result = AsyncClient.wait_for_result
 
-    async def end_lease_after_first_round(client, run_id, **options):
+    async def end_hold_after_first_round(client, run_id, **options):
         result = await wait_for_result(client, run_id, **options)
         if run_id == compute_run_id("rika", request.id, "a/1"):
-            await client.call_hub(ReserveDebits(request.id, {"a/4": 1}, []))
+            await client.call_hub(ReleaseRounds(request.id, ["a/2", "a/3", "a/4"]))
             assert not (await client.execute_run(other.id, epsilon="0.5")).excluded
         return result
 
-    async def skip_renewals(*_):
-        await asyncio.Future()
-
-    monkeypatch.setattr(AsyncClient, "wait_for_result", end_lease_after_first_round)
-    monkeypatch.setattr(AsyncClient, "_renew_reservation", skip_renewals)
+    monkeypatch.setattr(AsyncClient, "wait_for_result", end_hold_after_first_round)
     try:
         fit = rika.fit_model(request.id, fit_id="a")
     finally:
         owner.set_policy(DATASETS[0], researcher_cap="default")
     assert fit.excluded == {"hospital-01": "cannot_finish"}
     assert get_charge(owner, request) == Decimal("0.125")
-
-
-def test_waiting_margin_whose_lease_has_ended_still_follows_the_fit(
-    cluster, rika, owner, monkeypatch
-):
-    request, other = approve_request(cluster, rika, **LOGISTIC), approve_request(cluster, rika)
-    cap = owner.get_spending(DATASETS[0]).by_researcher.get("rika", 0) + Decimal("1.01")
-    owner.set_policy(DATASETS[0], researcher_cap=cap)
-    wait_until(lambda: rika.list_datasets(DATASETS[:1])[0].budget.researcher_cap == cap)
-    call_hub, wait_for_result = AsyncClient.call_hub, AsyncClient.wait_for_result
-    fit_calls, margin_calls, margins, has_returned = [], [], [], asyncio.Event()
-
-    async def end_leases_at_first_poll(client, call, *arguments, **options):
-        if isinstance(call, ReserveDebits):
-            calls = fit_calls if call.request_id == request.id else margin_calls
-            calls.append(call)
-        if call not in margin_calls[1:2] or has_returned.is_set():
-            return await call_hub(client, call, *arguments, **options)
-        for item in (fit_calls[-1], call):
-            await call_hub(client, replace(item, datasets=[]))
-        reply = await call_hub(client, call)
-        await call_hub(client, fit_calls[-1])
-        has_returned.set()
-        return reply
-
-    async def submit_margin_after_first_round(client, run_id, **options):
-        result = await wait_for_result(client, run_id, **options)
-        if run_id == compute_run_id("rika", request.id, "a/1"):
-            margins.append(asyncio.create_task(client.submit_run(other.id, margin=50)))
-            margins[0].add_done_callback(lambda _: has_returned.set())
-            await has_returned.wait()
-            assert not margins[0].done()
-        return result
-
-    async def skip_renewals(*_):
-        await asyncio.Future()
-
-    monkeypatch.setattr(AsyncClient, "call_hub", end_leases_at_first_poll)
-    monkeypatch.setattr(AsyncClient, "wait_for_result", submit_margin_after_first_round)
-    monkeypatch.setattr(AsyncClient, "_renew_reservation", skip_renewals)
-    monkeypatch.setattr(run_sender, "RESERVATION_LEASE_SECONDS", 2)
-    try:
-        assert rika.fit_model(request.id, fit_id="a").excluded == {}
-        rika.run_coroutine(asyncio.wait(margins))
-    finally:
-        owner.set_policy(DATASETS[0], researcher_cap="default")
-    assert "Nothing was charged" in str(margins[0].exception())
 
 
 def test_retry_of_a_replaced_catalog_run_charges_only_the_excluded(cli, cluster, rika, owner):
@@ -840,7 +677,8 @@ def test_retry_of_a_replaced_catalog_run_charges_only_the_excluded(cli, cluster,
     request = approve_request(cluster, rika, catalog=True, **fields)
     set_request_cap(owner, rika, "0.5")
     for age in (10, 80):
-        assert list(rika.execute_run(request.id, {"age": age}).excluded) == ["hospital-01"]
+        result = rika.execute_run(request.id, {"age": age}, min_contributors=1)
+        assert list(result.excluded) == ["hospital-01"]
     set_request_cap(owner, rika, "5")
     options = "--param=age=10", "--retry-excluded", "--profile", cluster.get_profile_path("rika")
     cli.run("run", "submit", request.id, *options)

@@ -146,6 +146,9 @@ class FakeWorkerTemplate:
     async def start_receiving_child(self):
         return FakeWorker()
 
+    async def start_helper(self):
+        raise AssertionError("a simulated node has no arrays, and so no helper")
+
     def get_process_id(self, worker):
         return 0
 

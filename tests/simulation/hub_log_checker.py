@@ -4,6 +4,7 @@ import collections
 from dataclasses import dataclass, field
 
 from riverbend.hub.state import commands
+from riverbend.protocol.ballots import BallotStatus
 from riverbend.protocol.closures import DELIVERED, PENDING
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import Signed, decode
@@ -141,6 +142,8 @@ class HubLogChecker:
             is_late = self._checker.requests.states.get(admission.request_id) == "integrated"
             path = "hedge of a refused submission after the integration"
             self._path_counts[path] += is_refused and is_late
+        elif isinstance(entry, BallotStatus):
+            self._path_counts["ballot"] += 1
         elif admission.run_id in self.answers:
             self._path_counts["run submitted again"] += 1
             self._path_counts["archived run submitted again"] += blob_checker.is_archived(entry)

@@ -111,14 +111,14 @@ class NetworkWorkload(StaffWorkload):
         return tuple(item for item in datasets if self._simulation.draw_chance(0.8)) or datasets
 
     async def submit_request(self, datasets, max_runs, release=None, **fields):
+        collaborator = self.researchers[1].credentials.identity.name
         draft = RequestDraft(
             title=f"Study {len(self._checker.requests.drafts)}",
             purpose="Simulation",
             datasets=datasets,
-            collaborators=(self.researchers[1].credentials.identity.name,),
             epsilon=self.epsilon,
             max_runs=max_runs,
-            **{"statistic": _STATISTIC} | fields,
+            **{"statistic": _STATISTIC, "collaborators": (collaborator,)} | fields,
         )
         author = self._author.credentials
         document = RequestDocument(

@@ -10,6 +10,7 @@ from riverbend import connect
 from riverbend.cli.command_group import CommandGroup
 from riverbend.cli.options import (
     format_option,
+    min_contributors_option,
     note_omissions,
     parameters_option,
     profile_option,
@@ -82,12 +83,14 @@ def query_catalog(
     metavar="SECONDS",
     help="Later hospitals are excluded.",
 )
+@min_contributors_option
 @idempotency_key_option
 def refresh_catalog(
     request_id: str,
     profile: Path,
     assignments: Sequence[str],
     deadline_seconds: float,
+    min_contributors: str | None,
     idempotency_key: str | None,
 ) -> None:
     """Run your own catalog, which is charged like any run, and publish its cells."""
@@ -102,7 +105,11 @@ def refresh_catalog(
         with advise_idempotency_key(idempotency_key) as key:
             arguments = request.id, parameters, None, None, deadline_seconds, key
             with show_progress("Submitting the run"):
-                run = client.submit_run(*arguments, _is_key_new=idempotency_key is None)
+                run = client.submit_run(
+                    *arguments,
+                    min_contributors=min_contributors,
+                    _is_key_new=idempotency_key is None,
+                )
             print_text(
                 f"Run {run.id} has started. If this is interrupted, use `riverbend run wait`."
             )

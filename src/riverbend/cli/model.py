@@ -12,6 +12,7 @@ from riverbend.cli.options import (
     datasets_option,
     deadline_option,
     format_option,
+    min_contributors_option,
     parameters_option,
     profile_option,
     request_id_argument,
@@ -33,6 +34,7 @@ command = CommandGroup()
 @parameters_option
 @datasets_option
 @deadline_option
+@min_contributors_option
 @click.option("--fit-id", metavar="ID", help="Repeating a command with the same id costs nothing.")
 @format_option
 def fit_model(
@@ -41,6 +43,7 @@ def fit_model(
     assignments: Sequence[str],
     datasets: Sequence[str],
     deadline_seconds: float,
+    min_contributors: str | None,
     fit_id: str | None,
     output_format: OutputFormat,
 ) -> None:
@@ -57,6 +60,7 @@ def fit_model(
                     *question,
                     deadline_seconds,
                     fit_id,
+                    min_contributors=min_contributors,
                     on_progress=lambda count, total: report_step("Rounds of the fit", count, total),
                     _is_id_new=is_id_new,
                     _is_delivered=False,

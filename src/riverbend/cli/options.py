@@ -82,6 +82,12 @@ deadline_option = click.option(
     metavar="SECONDS",
     help="A later hospital is excluded.",
 )
+min_contributors_option = click.option(
+    "--min-contributors",
+    metavar="COUNT|all",
+    help='Proceed if this many hospitals can pay. With "all", none may be silent or have revoked. '
+    "Default: refuse for free if a responsive hospital cannot pay.",
+)
 mapping_option = click.option(
     "--mapping", "mapping_name", metavar="FILE", help="A file or a shipped mapping's name."
 )

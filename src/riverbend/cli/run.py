@@ -21,6 +21,7 @@ from riverbend.cli.options import (
     get_limit,
     is_interactive,
     limit_option,
+    min_contributors_option,
     note_omissions,
     note_truncation,
     parameters_option,
@@ -45,6 +46,7 @@ from riverbend.cli.results import print_result
 from riverbend.cli.sql_warnings import print_sql_warnings
 from riverbend.client.repetition import report_lost_run
 from riverbend.model.design import FIT_ID
+from riverbend.protocol.ballots import encode_min_contributors
 from riverbend.protocol.documents import has_unlisted_texts
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES
 from riverbend.system.errors import InvalidRequestError, RiverbendError
@@ -88,6 +90,7 @@ _MAX_NAMED_OWNERS = 3
     help="Probe, and refine until each number is within this share of itself, such as 0.1 or 10%.",
 )
 @deadline_option
+@min_contributors_option
 @idempotency_key_option
 @click.option(
     "--reuse/--no-reuse",
@@ -112,6 +115,7 @@ def submit_run(
     margin: str | None,
     relative_margin: str | None,
     deadline_seconds: float,
+    min_contributors: str | None,
     idempotency_key: str | None,
     reuse: bool | None,
     retry_excluded: bool,
@@ -131,6 +135,7 @@ def submit_run(
             "give --retry-excluded the --epsilon of the incomplete run instead"
         )
     reuse = retry_excluded or reuse
+    encode_min_contributors(min_contributors)
     if relative_margin is not None and not wait:
         raise InvalidRequestError("--relative-margin reads each result, so it excludes --no-wait")
     with (
@@ -169,6 +174,7 @@ def submit_run(
                         *arguments,
                         relative_margin=relative_margin,
                         reuse=reuse,
+                        min_contributors=min_contributors,
                         on_progress=report_run,
                         _is_key_new=idempotency_key is None,
                     )
@@ -176,7 +182,11 @@ def submit_run(
                 return
             with show_progress("Submitting the run"):
                 run = client.submit_run(
-                    *arguments, margin=margin, reuse=reuse, _is_key_new=idempotency_key is None
+                    *arguments,
+                    margin=margin,
+                    reuse=reuse,
+                    min_contributors=min_contributors,
+                    _is_key_new=idempotency_key is None,
                 )
             stack.enter_context(report_lost_run())
         elif run.state == "interrupted":

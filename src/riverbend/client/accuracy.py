@@ -19,6 +19,7 @@ from riverbend.client.researcher import Epsilon, ResearcherClient
 from riverbend.client.result import Result, sum_charges
 from riverbend.model.epsilon import parse_epsilon, to_decimal
 from riverbend.model.statistic import decode_parameters
+from riverbend.protocol.ballots import MinContributors
 from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.documents import (
     DEFAULT_DEADLINE_SECONDS,
@@ -55,6 +56,7 @@ class AccuracyClient(ResearcherClient):
         margin: "Margin | None" = None,
         relative_margin: "Margin | None" = None,
         reuse: bool | None = None,
+        min_contributors: MinContributors = None,
         on_progress: Callable[[models.Run], None] | None = None,
         _is_key_new: bool = False,
     ) -> Result:
@@ -76,8 +78,8 @@ class AccuracyClient(ResearcherClient):
                 *arguments,
                 margin=margin,
                 reuse=reuse,
+                min_contributors=min_contributors,
                 _is_key_new=is_key_new,
-                _is_checked=relative_margin is not None,
             )
             with advise_repetition(argument), report_lost_run():
                 return await self.wait_for_result(run.id, on_progress=on_progress)
@@ -133,7 +135,7 @@ class AccuracyClient(ResearcherClient):
         has_ended = bool(earlier_runs) and await self.is_key_used(request.id, end_key)
         affordable_epsilon = limit.epsilon
         if reuse and not limit.epsilon:
-            # Such a hospital may have stored values. The check of the probe asks it.
+            # Such a hospital may have stored values. The probe's ballot asks it.
             limits = filter(None, limit.by_owner.values())
             affordable_epsilon = min(limits, default=request.document.draft.epsilon)
         if not earlier_epsilons:

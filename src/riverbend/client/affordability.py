@@ -7,20 +7,22 @@ approval previews and the console all use it, and a property test compares the t
 import bisect
 import datetime
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from decimal import Decimal
 from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
-from riverbend.model.design import split_epsilon
+from riverbend.model.design import FIT_ID, split_epsilon
 from riverbend.model.epsilon import to_decimal
 from riverbend.model.request_file import RequestDraft
 from riverbend.privacy import accountant, charges, pacing
+from riverbend.privacy.limits import list_caps
+from riverbend.protocol.ballots import SILENT
 from riverbend.protocol.budgets import UNLISTED_KEY, BudgetStatus
-from riverbend.protocol.documents import RequestDocument
-from riverbend.protocol.reservations import OpenDebits
+from riverbend.protocol.documents import RequestDocument, RunDocument
+from riverbend.protocol.fits import get_round_number, is_counted_run
 from riverbend.system.errors import ConflictError
 from riverbend.views.formatting import format_amount
 
@@ -115,19 +117,8 @@ class RunPricing:
 
     def _list_caps(self, budget: BudgetStatus) -> list[ChargeLimit]:
         """Return the whole amount of each cap that applies."""
-        policy, is_library = budget.policy, self.request.draft.all_researchers
-        researcher_cap = policy.get_researcher_cap(self._researcher)
-        caps = [
-            (policy.request_cap, "request_cap", "request"),
-            (researcher_cap, "researcher_cap", "researcher"),
-            (policy.get_library_cap() if is_library else None, "library_cap", "library"),
-        ]
-        if self.is_paced(budget):
-            caps.append((pacing.compute_daily_cap(budget), "pace_limit", "paced_today"))
-            if researcher_cap is not None:
-                unlocked_cap = pacing.compute_unlocked_cap(budget, researcher_cap)
-                caps.append((unlocked_cap, "pace_limit", "paced_researcher"))
-        return [ChargeLimit(cap, reason, scope) for cap, reason, scope in caps if cap is not None]
+        flags = self.is_paced(budget), bool(self.request.draft.all_researchers)
+        return [ChargeLimit(*cap) for cap in list_caps(budget, self._researcher, *flags)]
 
     def _get_usage_key(self, scope: str) -> str:
         return self.request_id if scope == "request" else self._researcher
@@ -165,7 +156,12 @@ class RunPricing:
     ) -> BudgetStatus:
         """Return budget after debit, with the use of each cap as list_cap_limits assumes it."""
         scopes = [cap.scope for cap in self._list_caps(budget)]
-        return self._add_charge(budget, debit, scopes, self.is_paced(budget), is_worst_case)
+        usage = dict(budget.cap_usage or {})
+        for scope in scopes:
+            amount = self._get_usage(budget, scope, is_worst_case) + debit.epsilon
+            usage[scope] = {self._get_usage_key(scope): amount}
+        budget = replace(charges.add_charge(budget, debit, spent=1), cap_usage=usage)
+        return pacing.add_paced_charge(budget, debit.epsilon) if self.is_paced(budget) else budget
 
     def add_known_usage(self, budget: BudgetStatus, charge: int) -> BudgetStatus:
         """Return budget with charge, which it has been debited, as each unlisted use of a cap."""
@@ -175,40 +171,6 @@ class RunPricing:
             known_amount = min(charge, amounts.get(UNLISTED_KEY, 0))
             usage[scope] = {self._get_usage_key(scope): known_amount} | amounts
         return replace(budget, cap_usage=usage)
-
-    def add_open_debits(self, budget: BudgetStatus, debits: OpenDebits) -> BudgetStatus:
-        """Return budget less the most that debits can take from it and from the caps that apply."""
-        charge = charges.Charge(debits.epsilon_sum)
-        if budget.policy.accountant != "basic":
-            shares = self._squared_shares if debits.is_same_request else 1
-            cost = accountant.compute_cost(budget.policy, debits.epsilon_norm, shares)
-            # The cost and the charge of each run are rounded up separately.
-            charge = charges.compute_charge(budget, cost + debits.run_count - 1)
-            charge = charges.Charge(charge.epsilon + debits.run_count - 1, charge.rho)
-        if debits.max_charge is not None and debits.max_charge < charge.epsilon:
-            # A charge takes the same share of the remaining rho as of the remaining budget.
-            rho = -(-charge.rho * debits.max_charge // max(charge.epsilon - debits.run_count, 1))
-            charge = charges.Charge(debits.max_charge, rho)
-        is_paced = debits.is_paced and bool(budget.policy.paced_share)
-        scopes = ["request"] if debits.is_same_request else []
-        if debits.is_same_researcher:
-            scopes += ["researcher", "library", *("paced_today", "paced_researcher") * is_paced]
-        return self._add_charge(budget, charge, scopes, is_paced, is_worst_case=True)
-
-    def _add_charge(
-        self,
-        budget: BudgetStatus,
-        charge: charges.Charge,
-        scopes: Sequence[str],
-        is_paced: bool,
-        is_worst_case: bool,
-    ) -> BudgetStatus:
-        usage = dict(budget.cap_usage or {})
-        for scope in scopes:
-            amount = self._get_usage(budget, scope, is_worst_case) + charge.epsilon
-            usage[scope] = {self._get_usage_key(scope): amount}
-        budget = replace(charges.add_charge(budget, charge, spent=1), cap_usage=usage)
-        return pacing.add_paced_charge(budget, charge.epsilon) if is_paced else budget
 
     def find_decline(
         self, budget: BudgetStatus, epsilons: Sequence[int], *, is_worst_case: bool = False
@@ -236,13 +198,6 @@ class RunPricing:
             return self.request.draft.epsilon
         return self._find_least_epsilon(lambda n: self.compute_charge(budget, n) > max_charge) - 1
 
-    def find_equivalent_epsilon(self, budget: BudgetStatus, epsilons: Sequence[int]) -> int:
-        """Return the epsilon of one run that costs as much as runs at epsilons."""
-        if len(epsilons) == 1:
-            return epsilons[0]
-        total = self.compute_charge(budget, *epsilons)
-        return self._find_least_epsilon(lambda n: self.compute_charge(budget, n) >= total)
-
     def describe_cost(self, budget: BudgetStatus) -> RunCost:
         """Return the cost of list_epsilons."""
         epsilons = self.list_epsilons()
@@ -256,26 +211,43 @@ class RunPricing:
 
     def build_refusal(
         self,
-        declines: Sequence[Decline],
-        dataset_count: int,
-        cost_statement: str = "Nothing was charged",
+        run: RunDocument,
+        reasons: Mapping[str, str],
+        budgets: Sequence[BudgetStatus],
+        min_contributors: int,
     ) -> ConflictError:
-        """Return the error for a run or a fit of dataset_count datasets that some would decline."""
-        budget, reason, epsilon = min(declines, key=lambda item: self.find_max_epsilon(item.budget))
+        """Return the error for a run or a round that a ballot has refused.
+
+        reasons is by dataset. budgets are those of the datasets among them that cannot pay.
+        """
         is_fit, amounts, remedies = bool(self.request.draft.statistic.model), "", []
-        if len(declines) < dataset_count:
-            remedies.append(f"leave out {', '.join(item.budget.dataset for item in declines)}")
-        charge, limit = self.compute_charge(budget, epsilon), self.find_limit(budget).charge
-        if charge > limit and not is_fit:
-            amounts = (
-                f": its full price is {to_decimal(charge):f}, and one run can now be charged at "
-                f"most {to_decimal(limit):f}"
-            )
-            if max_epsilon := self.find_max_epsilon(budget):
+        budget = min(budgets, key=self.find_max_epsilon, default=None)
+        dataset = budget.dataset if budget else next(iter(reasons))
+        if other_count := len(run.datasets) - len(reasons):
+            remedies.append(f"leave out {', '.join(reasons)}")
+            remedies.append(f"set min_contributors to {other_count} to go on without them")
+        if budget and not is_fit:
+            charge, limit = self.compute_charge(budget, run.epsilon), self.find_limit(budget).charge
+            if charge > limit:
+                amounts = (
+                    f": its full price is {to_decimal(charge):f}, and one run can now be charged "
+                    f"at most {to_decimal(limit):f}"
+                )
+            if charge > limit and (max_epsilon := self.find_max_epsilon(budget)):
                 remedies.append(f"use an epsilon of at most {to_decimal(max_epsilon):f}")
+        subject = "a round of the fit" if is_fit else "the run"
+        cause = f"{dataset} would decline {subject} as {reasons[dataset]}{amounts}"
+        if reasons[dataset] == SILENT:
+            cause = f'{dataset} is silent, and min_contributors is "all"'
+        elif min_contributors > 1:
+            cause += f". That leaves fewer than min_contributors={min_contributors}"
+        cost = "Nothing was charged"
+        if not is_counted_run(run.parameters):
+            cost = (
+                f"The rounds before round {get_round_number(run.parameters)} stay charged. Once "
+                f"the limit allows the others, fit_id={run.parameters[FIT_ID]!r} continues the fit"
+            )
         remedy = ", or ".join(remedies)
         return ConflictError(
-            f"{budget.dataset} would decline {'a round of the fit' if is_fit else 'the run'} as "
-            f"{reason}{amounts}. {cost_statement}"
-            + (f". {remedy[0].upper()}{remedy[1:]}" if remedy else "")
+            f"{cause}. {cost}" + (f". {remedy[0].upper()}{remedy[1:]}" if remedy else "")
         )

@@ -9,8 +9,6 @@ import sys
 from collections.abc import Callable, Mapping, Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
-from msgspec.structs import replace
-
 from riverbend.client import models
 from riverbend.client.margin_steps import (
     get_probe_id,
@@ -22,11 +20,11 @@ from riverbend.client.repetition import advise_repetition, report_lost_run
 from riverbend.client.researcher import ResearcherClient, list_publication_ids
 from riverbend.client.result import Result
 from riverbend.client.retries import list_missed_datasets
-from riverbend.client.run_sender import Lease
 from riverbend.model.design import FIT_ID, FIT_ROUND, build_design, split_epsilon
 from riverbend.model.epsilon import to_decimal
 from riverbend.model.request_file import parse_dataset_names
 from riverbend.model.statistic import EncodedParameters, encode_parameters
+from riverbend.protocol.ballots import MinContributors, ReleaseRounds, encode_min_contributors
 from riverbend.protocol.documents import (
     DEFAULT_DEADLINE_SECONDS,
     RunDocument,
@@ -37,12 +35,19 @@ from riverbend.protocol.documents import (
 from riverbend.protocol.encoding import decode, encode
 from riverbend.protocol.fits import format_round_key, get_round_number, is_counted_run
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES, LOST_KEY_MESSAGE, GetRunStatus, RunRow
-from riverbend.system.errors import ConflictError, InvalidRequestError, NotFoundError
+from riverbend.system.errors import (
+    ConflictError,
+    InvalidRequestError,
+    NotFoundError,
+    RiverbendError,
+)
 from riverbend.system.text import quote_value
 
 if TYPE_CHECKING:
     from riverbend.client.fit import Fit
     from riverbend.client.report import Report
+
+_RELEASE_TIMEOUT_SECONDS = 1.0
 
 
 class _Question(NamedTuple):
@@ -66,14 +71,6 @@ class _Question(NamedTuple):
         return has_values and list(run.datasets) == self.datasets
 
 
-class _FitReservation:
-    """The lease of a fit's unpaid rounds, from its first new round until stack is closed."""
-
-    def __init__(self, stack: contextlib.AsyncExitStack) -> None:
-        self.stack = stack
-        self.lease: Lease | None = None
-
-
 class FittingClient(ResearcherClient):
     """A researcher's calls, with those for models and reports."""
 
@@ -90,6 +87,7 @@ class FittingClient(ResearcherClient):
         deadline_seconds: float = DEFAULT_DEADLINE_SECONDS,
         fit_id: str | None = None,
         *,
+        min_contributors: MinContributors = None,
         on_progress: Callable[[int, int], None] | None = None,
         _is_id_new: bool = False,
         _is_delivered: bool = True,
@@ -98,13 +96,14 @@ class FittingClient(ResearcherClient):
 
         The call pays only for the rounds that the fit with fit_id still lacks. The default is that
         of choose_fit_id. deadline_seconds is for each round. on_progress gets the finished and the
-        total round count.
+        total round count. min_contributors is as for submit_run, for the price of all rounds.
 
         _is_id_new is the second value of choose_fit_id. Without _is_delivered, the caller calls
         mark_fit_delivered after its output, and until then a call with equal arguments joins it.
         """
         from riverbend.client.fit import Fit, find_stop_reason, list_common_contributors
 
+        encode_min_contributors(min_contributors)
         question = await self._build_question(request_id, parameters, datasets)
         if fit_id is None:
             fit_id, _is_id_new = await self._choose_fit_id(question)
@@ -116,10 +115,8 @@ class FittingClient(ResearcherClient):
         self._store.save_open_fit(question.compute_id(), fit_id)
         run: models.Run | None = None
         try:
-            async with contextlib.AsyncExitStack() as stack:
-                stack.enter_context(advise_repetition(f"fit_id={fit_id!r}"))
-                stack.enter_context(report_lost_run())
-                names, reservation = question.datasets, _FitReservation(stack)
+            with advise_repetition(f"fit_id={fit_id!r}"), report_lost_run():
+                names, has_new_round = question.datasets, False
                 if on_progress:
                     on_progress(0, question.round_count)
                 for number in range(1, question.round_count + 1):
@@ -130,15 +127,18 @@ class FittingClient(ResearcherClient):
                     if not (found := None if _is_id_new else await self._resume_round(step)):
                         # A fit that release 0.5 has continued is still read in full.
                         if number == 2 and find_stop_reason(results):
+                            if has_new_round or was_open:
+                                await self._release_rounds(question, fit_id)
                             break
                         arguments = step, deadline_seconds, results, _is_id_new
-                        found = await self._start_round(*arguments, reservation)
+                        found = await self._start_round(*arguments, min_contributors)
+                        has_new_round = True
                     run = found
                     results.append(result := await self.wait_for_result(run.id))
                     if on_progress and number < question.round_count:
                         on_progress(number, question.round_count)
                     # A fit that the user has received keeps its contributors.
-                    is_open = bool(reservation.lease) or was_open or number < question.round_count
+                    is_open = has_new_round or was_open or number < question.round_count
                     retry_arguments = step, result, deadline_seconds, is_open, _is_id_new
                     if retry := await self._retry_round(*retry_arguments):
                         results.append(await self.wait_for_result(retry.id))
@@ -348,7 +348,10 @@ class FittingClient(ResearcherClient):
             return None
         key = format_round_key(fit_id, number, is_retry=True)
         arguments = parameters, datasets, result.run.epsilon, deadline_seconds, key
-        return await self.submit_run(request_id, *arguments, reuse=False, _is_key_new=is_id_new)
+        # Its refusal would end the fit for the other hospitals too.
+        return await self.submit_run(
+            request_id, *arguments, reuse=False, min_contributors=1, _is_key_new=is_id_new
+        )
 
     async def _resume_round(self, question: _Question, is_retry: bool = False) -> models.Run | None:
         """Return the round that question names, if it exists. It keeps its signed coefficients."""
@@ -371,9 +374,9 @@ class FittingClient(ResearcherClient):
         deadline_seconds: float,
         results: list[Result],
         is_id_new: bool,
-        reservation: _FitReservation,
+        min_contributors: MinContributors,
     ) -> models.Run:
-        """Submit the round after results. Without a lease, first check all the unpaid rounds."""
+        """Submit the round after results. The hub counts the later ones with it."""
         from riverbend.client.fit import read_rounds
         from riverbend.inference.newton import plan_round
 
@@ -386,33 +389,18 @@ class FittingClient(ResearcherClient):
         values = await asyncio.to_thread(lambda: plan_round(design, read_rounds(results)))
         epsilon = to_decimal(epsilons[0])
         arguments = {**parameters, **values}, datasets, epsilon, deadline_seconds, key
-        if lease := reservation.lease:
-            lease.reservation = await self.call_hub(lease.call)
-        # The hub gives another rank once the lease has expired, as later runs may have passed it.
-        if not lease or lease.reservation.rank not in (0, lease.call.rank):
-            run = await self._complete_run(self._build_run(request_id, *arguments), arguments[0])
-            epsilons_by_key = {
-                format_round_key(parameters[FIT_ID], number): item
-                for number, item in enumerate(epsilons, round_number)
-            }
-            lease = reservation.lease = lease or await reservation.stack.enter_async_context(
-                self._hold_lease(run, epsilons_by_key)
-            )
-            lease.call = replace(lease.call, epsilons=epsilons_by_key, datasets=list(run.datasets))
-            budgets, _ = await self._check_lease(run, lease)
-            # A hospital that cannot pay for the last round would pay for the others in vain.
-            run = replace(run, reuse="never")
-            declines = await self._list_declines(run, epsilons, budgets, is_id_new)
-            payers = sorted(set(datasets) - {item.budget.dataset for item in declines})
-            if declines and not (results and payers):
-                pricing = await self._load_pricing(request_id)
-                if not results:
-                    raise pricing.build_refusal(declines, len(datasets))
-                statement = (
-                    f"The rounds before round {round_number} stay charged. Once the limit allows "
-                    f"the others, fit_id={parameters[FIT_ID]!r} continues the fit"
-                )
-                raise pricing.build_refusal(declines, len(datasets), statement)
-            # A refusal would now waste what the other hospitals have paid.
-            arguments = arguments[0], payers, *arguments[2:]
-        return await self.submit_run(request_id, *arguments, reuse=False, _is_key_new=is_id_new)
+        return await self.submit_run(
+            request_id,
+            *arguments,
+            reuse=False,
+            # Later rounds go on with every hospital that can pay for the rest.
+            min_contributors=None if results else min_contributors,
+            _is_key_new=is_id_new,
+        )
+
+    async def _release_rounds(self, question: _Question, fit_id: str) -> None:
+        """Let other runs use what the hub holds for a fit that has ended early."""
+        keys = [format_round_key(fit_id, index + 1) for index in range(1, question.round_count)]
+        with contextlib.suppress(RiverbendError):
+            call = ReleaseRounds(question.request_id, keys)
+            await self._hub.call(call, _RELEASE_TIMEOUT_SECONDS)

@@ -21,8 +21,9 @@ from riverbend.client.repetition import advise_repetition
 from riverbend.client.result_store import KeyBinding, build_status
 from riverbend.client.revoked_signers import compute_revocation_digest
 from riverbend.client.run_reader import read_run
-from riverbend.client.run_sender import RunSender, needs_reservation
+from riverbend.client.run_sender import RunSender
 from riverbend.client.source_lines import locate_sql_errors
+from riverbend.client.submissions import BallotRefusalError
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.request_file import (
     RequestDraft,
@@ -39,6 +40,7 @@ from riverbend.model.statistic import (
     guess_encoding,
 )
 from riverbend.protocol import documents, hub_calls
+from riverbend.protocol.ballots import LIMIT_REASONS, MinContributors, encode_min_contributors
 from riverbend.protocol.catalogs import CatalogDocument, ListCatalogs
 from riverbend.protocol.closures import DELIVERED
 from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS, RequestDocument, RunDocument
@@ -357,11 +359,10 @@ class ResearcherClient(RunSender):
         parameters: Mapping[str, object],
         started_at: float,
         is_key_new: bool,
-        quote: "MarginQuote | None",
-        is_checked: bool,
+        min_contributors: int,
     ) -> hub_calls.RunStatus:
         """Fetch an unknown request beside the submission, which saves a round trip."""
-        if run.request_id not in self._requests and not is_checked:
+        if run.request_id not in self._requests:
             self._start_fetch(run.request_id)
             # The hub refuses every copy of an invalid run. The request then gives the canonical
             # encoding, or the precise error.
@@ -374,11 +375,10 @@ class ResearcherClient(RunSender):
                     is_key_new,
                     non_text_names,
                     is_unchecked=True,
-                    skips_wait=True,
+                    min_contributors=min_contributors,
                 )
-            except (InvalidRequestError, ConflictError) as error:
-                if isinstance(error, ConflictError) and not needs_reservation(error):
-                    raise
+            except InvalidRequestError:
+                pass
         run = await self._complete_run(run, parameters)
         request = await self.get_request_document(run.request_id)
         try:
@@ -394,10 +394,7 @@ class ResearcherClient(RunSender):
             # The clock orders the run after those that the hub has lost.
             last_number = await self._find_last_catalog_number(run.request_id)
             run = replace(run, catalog_number=max(last_number + 1, time.time_ns() // 10**6))
-        # The check of a fit has covered all of its rounds.
-        if not (is_checked or request.draft.paced) or request.draft.statistic.model:
-            return await self._send_plain_run(run, started_at, is_key_new)
-        return await self._send_checked_run(run, started_at, is_key_new, quote)
+        return await self._send_run(run, started_at, is_key_new, min_contributors=min_contributors)
 
     async def _find_last_catalog_number(self, request_id: str) -> int:
         """The hub can have lost a run and kept its publication, or the reverse."""
@@ -418,23 +415,25 @@ class ResearcherClient(RunSender):
         *,
         reuse: bool | None = None,
         margin: "Margin | None" = None,
+        min_contributors: MinContributors = None,
         _is_key_new: bool = False,
-        _is_checked: bool = False,
     ) -> models.Run:
         """Start a run. Repeating a call with the same idempotency_key costs nothing.
 
         With reuse, each hospital answers from the values that it has released for an equal run,
         and is charged only for what they lack. It is the default for a shared request.
-        A run of a paced request raises ConflictError if a hospital's balance cannot pay for it.
+
+        If a responsive hospital cannot pay, ConflictError is raised and nobody is charged. With
+        min_contributors, the run proceeds if that many can pay. "all" also refuses it if a hospital
+        is silent or has revoked the request.
 
         margin, in place of epsilon, pays the least for that 95% noise margin (see quote_margin). If
         that is more than a run may spend now, UnaffordableMarginError states the best margin.
 
         _is_key_new is for a command that has just generated the key, in order to print it.
-        _is_checked gives the run the check of a paced one.
         """
         self._require_role("run requests", "researcher")
-        started_at = time.monotonic()
+        started_at, min_count = time.monotonic(), encode_min_contributors(min_contributors)
         request_id = await self.resolve_id("request", request_id)
         quote = None
         if margin is not None:
@@ -473,14 +472,14 @@ class ResearcherClient(RunSender):
             return read_run(run_id, build_status(record))
         argument = f"idempotency_key={document.idempotency_key!r} (run {run_id})"
         with advise_repetition(argument, is_atomic=True):
-            status = await self._submit_run(
-                document,
-                parameters or {},
-                started_at,
-                is_key_new,
-                quote,
-                _is_checked or bool(quote),
-            )
+            try:
+                arguments = document, parameters or {}, started_at, is_key_new, min_count
+                status = await self._submit_run(*arguments)
+            except BallotRefusalError as refusal:
+                is_limited = not set(LIMIT_REASONS).isdisjoint(refusal.reasons.values())
+                if quote and is_limited and not quote.is_affordable:
+                    raise quote.build_error() from None
+                raise await self._explain_refusal(refusal) from None
         # A client that makes only one run would not recover the cost of a second handshake.
         if self._has_submitted_run:
             self._hub.prefer_address(status.preferred_address)

@@ -8,7 +8,7 @@ from riverbend.model.request_file import RequestDraft, parse_dataset_names
 from riverbend.model.statistic import encode_parameters
 from riverbend.protocol.documents import get_owner, normalize_parameters
 from riverbend.protocol.fits import is_counted_run
-from riverbend.protocol.reservations import RETRIED_REASONS
+from riverbend.protocol.hub_calls import RETRIED_REASONS
 from riverbend.system.errors import InvalidRequestError
 
 

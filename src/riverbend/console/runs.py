@@ -24,6 +24,7 @@ from riverbend.console.pages import (
 from riverbend.model.design import FIT_ID
 from riverbend.model.scalars import parse_decimal
 from riverbend.model.statistic import EncodedParameters, encode_parameters
+from riverbend.protocol.ballots import encode_min_contributors
 from riverbend.protocol.documents import (
     DEFAULT_DEADLINE_SECONDS,
     check_deadline,
@@ -169,6 +170,8 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
         return page.build_redirect(f"runs/{run.id}", Notice("warning", text, [remedy]))
     deadline = parse_decimal(form.get("deadline") or DEFAULT_DEADLINE_SECONDS, "the deadline")
     check_deadline(float(deadline), "the deadline in seconds")
+    min_contributors = form.get("min_contributors", "").strip() or None
+    encode_min_contributors(min_contributors)
     needs_check = "ignore_warnings" not in form and has_unlisted_texts(statistic)
     if needs_check and (warnings := await page.client.check_run(request_id, parameters)):
         form_id = page.console.refused_forms.add_value({**form, "has_warnings": "true"})
@@ -193,7 +196,11 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
 
             # The tab may be closed before the redirect, so only show_run delivers the fit.
             fit = await page.client.fit_model(
-                *fit_arguments, on_progress=note_round, _is_id_new=is_id_new, _is_delivered=False
+                *fit_arguments,
+                min_contributors=min_contributors,
+                on_progress=note_round,
+                _is_id_new=is_id_new,
+                _is_delivered=False,
             )
             return fit.run_ids[-1]
 
@@ -215,6 +222,7 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
                 *arguments,
                 relative_margin=margin,
                 reuse=reuse,
+                min_contributors=min_contributors,
                 on_progress=note_step,
                 _is_key_new=is_key_new,
             )
@@ -224,7 +232,11 @@ async def _start_run(page: Page, request_id: str, form: Mapping[str, str]) -> we
 
         return await _start_call(page, call_id, request_id, form, refine_run)
     run = await page.client.submit_run(
-        *arguments, margin=margin, reuse=reuse, _is_key_new=is_key_new
+        *arguments,
+        margin=margin,
+        reuse=reuse,
+        min_contributors=min_contributors,
+        _is_key_new=is_key_new,
     )
     return page.build_redirect(f"runs/{run.id}")
 

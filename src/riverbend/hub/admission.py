@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 
 from riverbend.hub.state.commands import Admission
 from riverbend.hub.state.machine import HubState
-from riverbend.hub.state.reservations import decode_document
+from riverbend.hub.state.run import decode_document
 from riverbend.node.counts import decrement_count
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.errors import OverloadedError

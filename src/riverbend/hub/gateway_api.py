@@ -9,6 +9,7 @@ import msgspec
 from riverbend.consensus.replica import Replica
 from riverbend.hub import messages
 from riverbend.hub.admission import AdmissionControl, Undecided
+from riverbend.hub.ballot_timer import BallotTimer
 from riverbend.hub.deadline_exchange import DeadlineExchange
 from riverbend.hub.deadlines import Deadlines
 from riverbend.hub.feed import FeedPublisher, Subscription
@@ -16,12 +17,13 @@ from riverbend.hub.listings import Listings
 from riverbend.hub.proposals import BatchProposer
 from riverbend.hub.silence import SilenceMonitor
 from riverbend.hub.state import commands
-from riverbend.hub.state.machine import HubState
+from riverbend.hub.state.machine import AdmissionResult, HubState
 from riverbend.hub.state.run import Phase
 from riverbend.hub.state.runs import RunEntry
 from riverbend.hub.sync_window import wait_for_access
 from riverbend.node.service import Service
 from riverbend.node.store import Command
+from riverbend.protocol.ballots import BallotStatus
 from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.documents import get_owner
 from riverbend.protocol.encoding import decode, encode
@@ -32,6 +34,8 @@ from riverbend.transport.rpc import encode_error
 
 # The limit on each list of an inbox other than its runs.
 _MAX_INBOX_ITEM_COUNT = 256
+# Every reply to a pull repeats the requests for votes.
+_MAX_VOTE_REQUEST_BYTES = 2**16
 
 
 class _ReportedBudget(msgspec.Struct, array_like=True):
@@ -55,6 +59,7 @@ class GatewayApi:
         deadlines: Deadlines,
         exchange: DeadlineExchange,
         silence: SilenceMonitor,
+        ballot_timer: BallotTimer,
         commit_command: Callable[[Command], Awaitable[Any]],
     ) -> None:
         self._subscription = subscription
@@ -66,6 +71,7 @@ class GatewayApi:
         self._deadlines = deadlines
         self._exchange = exchange
         self._silence = silence
+        self._ballot_timer = ballot_timer
         self._commit_command = commit_command
 
     def register_calls(self, service: Service) -> None:
@@ -75,6 +81,11 @@ class GatewayApi:
         service.register(messages.FindOwnRuns, ["hub"], self._find_own_runs)
         service.register(messages.RequireZcdp, ["hub"], self._require_zcdp)
         service.register(messages.AdmitRuns, ["hub"], self._admit_runs)
+        service.register(
+            messages.AwaitBallot,
+            ["hub"],
+            lambda _, call: self._ballot_timer.wait_for_ballot(call.run_id, call.number),
+        )
         service.register(messages.FindRuns, ["hub"], self._find_runs)
         service.register(messages.FindRunEntries, ["hub"], self._find_run_entries)
         service.register(messages.CommitResumption, ["hub"], self._commit_resumption)
@@ -99,8 +110,10 @@ class GatewayApi:
             await self._pass_barrier()
 
     def _describe_entry(
-        self, run_id: str, entry: RunEntry | RiverbendError
-    ) -> messages.FoundRun | bytes:
+        self, run_id: str, entry: AdmissionResult
+    ) -> messages.FoundRun | bytes | int:
+        if isinstance(entry, BallotStatus):
+            return entry.number
         if isinstance(entry, RiverbendError):
             return encode_error(entry)
         if run := None if entry.final else entry.unfinished:
@@ -148,7 +161,7 @@ class GatewayApi:
 
     async def _admit_runs(self, _caller: Identity, call: messages.AdmitRuns) -> list[object]:
         await self._wait_for_access()
-        results: dict[int, RunEntry | RiverbendError] = {}
+        results: dict[int, AdmissionResult] = {}
         proposed: dict[int, commands.Admission] = {}
         try:
             for index, admission in enumerate(call.admissions):
@@ -160,7 +173,9 @@ class GatewayApi:
                 for index, admission in enumerate(call.admissions):
                     if index in proposed:
                         continue
-                    is_repeated = self._state.runs.find_entry(admission.run_id) is not None
+                    is_repeated = admission.run_id in self._state.ballots.ballots or bool(
+                        self._state.runs.find_entry(admission.run_id)
+                    )
                     obstacle = self._admission.reserve_capacity(admission, is_forced=is_repeated)
                     if obstacle is None:
                         proposed[index] = admission
@@ -260,4 +275,6 @@ class GatewayApi:
             state.votes.list_cancellations(owner, limit),
             state.votes.list_integrations(owner, call.integration_sequence, limit),
             state.results.list_missing_run_ids(owner, limit),
+            state.ballots.list_requests(owner, _MAX_VOTE_REQUEST_BYTES),
+            sorted(state.ballots.blocked_sequences[owner]),
         )

@@ -353,7 +353,7 @@ class Listings:
         self, names: list[str] | None, allows_omissions: bool = False, user: Identity | None = None
     ) -> list[msgspec.Raw]:
         """Return the encoded DatasetStatus of the named datasets, or of all, as user may see it."""
-        self._state.flush()
+        self._state.owners.save_changes()
         # The list may lag behind a hospital's changes, but must not omit what the hub has lost.
         query = "SELECT 1 FROM datasets WHERE ? IN (name, owner)"
         if not allows_omissions and (lost_members := self._state.generations.list_lost_members()):

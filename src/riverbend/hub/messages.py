@@ -19,6 +19,7 @@ from riverbend.hub.state.commands import (
 )
 from riverbend.hub.state.run import Run
 from riverbend.hub.state.runs import RunEntry
+from riverbend.protocol.ballots import BallotStatus
 from riverbend.protocol.calls import Call
 from riverbend.protocol.encoding import Signed
 from riverbend.protocol.hub_calls import Cancellation, ListRuns, Outcome, Session
@@ -168,10 +169,17 @@ class ReportDiskFailure(Call[None], frozen=True):
     reason: str
 
 
-class AdmitRuns(Call[list[FoundRun | EncodedError | None]], frozen=True):
-    """Admit runs. None means that admission control cannot decide yet."""
+class AdmitRuns(Call[list[FoundRun | EncodedError | int | None]], frozen=True):
+    """Admit runs. An int is the number of a ballot. None is for no decision yet on the load."""
 
     admissions: list[Admission]
+
+
+class AwaitBallot(Call[BallotStatus | None], frozen=True):
+    """Call BallotTimer.wait_for_ballot."""
+
+    run_id: str
+    number: int
 
 
 class FindRuns(Call[list[FoundRun | EncodedError]], frozen=True):
@@ -261,6 +269,9 @@ class Inbox(msgspec.Struct, array_like=True):
     cancellations: list[Cancellation] = []
     integrations: list[tuple[int, str]] = []
     missing_run_ids: list[str] = []
+    # The fields of each VoteRequest, with the run encoded.
+    vote_requests: list[tuple[int, bytes]] = []
+    blocked_sequences: list[int] = []
 
 
 class ReadInbox(Call[Inbox], frozen=True):

@@ -9,6 +9,7 @@ from typing import Any
 from riverbend.consensus.replica import FATAL_EXIT_CODE
 from riverbend.hub import messages
 from riverbend.hub.admission import AdmissionControl
+from riverbend.hub.ballot_timer import BallotTimer
 from riverbend.hub.blobs.files import BlobFiles
 from riverbend.hub.blobs.joiners import check_joiner_space
 from riverbend.hub.confirmations import OutcomeConfirmer
@@ -21,7 +22,6 @@ from riverbend.hub.network_api import NetworkApi
 from riverbend.hub.pacing import BatchPacer
 from riverbend.hub.proposals import BatchProposer
 from riverbend.hub.request_api import RequestApi
-from riverbend.hub.reservations import ReservationTable
 from riverbend.hub.silence import SilenceMonitor
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.run import Phase, Run
@@ -33,8 +33,8 @@ from riverbend.node.children import RESTART_DELAY_SECONDS, ChildTemplate
 from riverbend.node.service import Service
 from riverbend.node.store import Command
 from riverbend.protocol import calls
+from riverbend.protocol.ballots import ReleaseRounds
 from riverbend.protocol.encoding import decode, encode
-from riverbend.protocol.reservations import ReserveDebits
 from riverbend.system.configuration import Member, NodeConfig
 from riverbend.system.cores import count_cores
 from riverbend.system.errors import UnavailableError
@@ -72,7 +72,7 @@ class HubNode(Node):
         self._pacer = pacer
         self._feed = FeedPublisher(state, self._deadlines, pacer.compute_period)
         self._silence = SilenceMonitor(state, self._feed.record_stall)
-        state.on_report = self._silence.record_report
+        state.on_report = self._handle_report
         self._proposer = BatchProposer(
             config.name,
             state,
@@ -101,12 +101,9 @@ class HubNode(Node):
         request_api = RequestApi(replica, state, commit)
         request_api.register_calls(self.service)
         NetworkApi(replica, state, commit, self.commit_revocations).register_calls(self.service)
-        is_silent = self._silence.silent_owners.__contains__
-        self._reservations = ReservationTable(
-            replica, state, self._proposer, commit, is_silent, self.start_task
-        )
-        self.service.register(ReserveDebits, ["researcher"], self._reservations.reserve_debits)
-        state.on_reservation = self._reservations.handle_command
+        self._ballot_timer = BallotTimer(replica, state, self._proposer, commit, self.start_task)
+        self.service.register(ReleaseRounds, ["researcher"], self._ballot_timer.release_rounds)
+        state.on_ballot_end = self._ballot_timer.record_ballot_end
         self._maintenance_child: Connection | None = None
         self._opening: asyncio.Task[None] | None = None
         self._sync_window: asyncio.Task[None] | None = None
@@ -137,7 +134,7 @@ class HubNode(Node):
         super().handle_applied()
         self._admission.record_answers()
         self._silence.schedule_check()
-        self._reservations.schedule_expiries()
+        self._ballot_timer.schedule_ticks()
         self._confirmer.propose_confirmations()
         is_timed = self._sync_window and not self._sync_window.done()
         if self.state.generations.is_sync_window_open and not is_timed:
@@ -239,6 +236,7 @@ class HubNode(Node):
         if status.leader:
             self._exchange.request_times()
             self._confirmer.propose_confirmations()
+            self._ballot_timer.schedule_ticks()
             self._outage_timer.cancel()
             self._feed.publish_setting(messages.SetOutage(""))
         else:
@@ -260,6 +258,10 @@ class HubNode(Node):
         self._proposer.end_session()
         self._feed.record_reset()
 
+    def _handle_report(self, owner: str) -> None:
+        self._silence.record_report(owner)
+        self._ballot_timer.record_report(owner)
+
     def _handle_run_change(self, run: Run) -> None:
         if run.phase == Phase.RUNNING:
             self._admission.release_run(run.id)
@@ -267,7 +269,6 @@ class HubNode(Node):
         elif run.id in self._deadlines.expiry_times and run.id not in self.state.runs.running:
             self._run_durations.record_duration(self._deadlines.get_age_seconds(run))
             self._deadlines.forget_run(run.id)
-        self._reservations.record_run_change(run)
         self._feed.record_run_change(run)
 
     async def _add_member(self, caller: Identity, call: calls.AddMember) -> None:
@@ -338,6 +339,7 @@ class HubNode(Node):
                 self._deadlines,
                 self._exchange,
                 self._silence,
+                self._ballot_timer,
                 self.commit_command,
             )
             api.register_calls(service)

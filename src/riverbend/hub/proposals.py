@@ -8,8 +8,7 @@ from typing import Any
 from riverbend.hub.batching import Batcher
 from riverbend.hub.deadlines import Deadlines
 from riverbend.hub.state import commands
-from riverbend.hub.state.machine import BatchResult, HubState
-from riverbend.hub.state.runs import RunEntry
+from riverbend.hub.state.machine import AdmissionResult, BatchResult, HubState
 from riverbend.node.store import Command
 from riverbend.protocol.hub_calls import Outcome
 from riverbend.system.errors import RiverbendError, UnavailableError
@@ -43,6 +42,7 @@ class BatchProposer:
         self.session = commands.StoreSession(name, _draw_nonce())
         self._state = state
         self._deadlines = deadlines
+        self.read_clock = deadlines.read_clock
         self._commit_command = commit_command
         self.compute_period = compute_period
         self._get_revocations = get_revocations
@@ -89,16 +89,14 @@ class BatchProposer:
                 return
         raise UnavailableError(f"the blob store of {self.session.name} did not open")
 
-    async def admit_runs(
-        self, admissions: list[commands.Admission]
-    ) -> list[RunEntry | RiverbendError]:
+    async def admit_runs(self, admissions: list[commands.Admission]) -> list[AdmissionResult]:
         """Commit admissions, and return the result of each."""
         while self._proposed_admission_count >= MAX_PROPOSED_ADMISSION_COUNT:
             self._has_admission_room.clear()
             await self._has_admission_room.wait()
         self._proposed_admission_count += len(admissions)
         try:
-            results: list[RunEntry | RiverbendError] = await self._batches.submit_input(
+            results: list[AdmissionResult] = await self._batches.submit_input(
                 admissions, byte_count=sum(item.count_bytes() for item in admissions)
             )
         finally:

@@ -1,6 +1,13 @@
 """The tables of the hub's state in the current format, besides `settings`."""
 
-TABLES = """
+BALLOT_TABLES = """
+-- record is a Price.
+CREATE TABLE prices (run_id TEXT PRIMARY KEY, record BLOB) WITHOUT ROWID;
+-- record is a Ballot.
+CREATE TABLE ballots (run_id TEXT PRIMARY KEY, record BLOB) WITHOUT ROWID;
+"""
+TABLES = (
+    """
 CREATE TABLE stores (name TEXT PRIMARY KEY, record BLOB) WITHOUT ROWID;
 CREATE TABLE blobs (
     id INTEGER PRIMARY KEY, byte_count INTEGER, store_names TEXT, reference_count INTEGER
@@ -79,9 +86,9 @@ CREATE INDEX archivable_closures ON closures (attempt) WHERE is_archivable;
 CREATE TABLE run_records (attempt INTEGER PRIMARY KEY, record BLOB);
 -- The answers since the records of running attempts were written.
 CREATE TABLE answer_batches (id INTEGER PRIMARY KEY, answers BLOB);
--- record is a ReservedRun.
-CREATE TABLE reserved_runs (run_id TEXT PRIMARY KEY, record BLOB) WITHOUT ROWID;
 -- The delivered partials that the hub has lost, and asks their owners for.
 CREATE TABLE missing_partials (owner TEXT, run_id TEXT, PRIMARY KEY (owner, run_id)) WITHOUT ROWID;
 CREATE INDEX missing_partials_by_run ON missing_partials (run_id);
 """
+    + BALLOT_TABLES
+)

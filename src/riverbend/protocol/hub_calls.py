@@ -10,6 +10,7 @@ from typing import Annotated, Literal, NamedTuple
 import msgspec
 
 from riverbend.model.schema import Schema
+from riverbend.protocol.ballots import BallotStatus, EncodedMinContributors, Vote, VoteRequest
 from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.calls import Call
 from riverbend.protocol.closures import FinalRunState, RunRecord
@@ -43,6 +44,9 @@ Digest = Annotated[bytes, msgspec.Meta(max_length=32)]
 RESTORED_REASON = "restored"
 # The decline of a run with OpenRun.follows_loss, whose lost closure would exclude the owner.
 HUB_RESTORED_REASON = "hub_restored"
+# The answers to a later round of a fit for which a hospital is asked once more. The last is also
+# that of a refunded debit. A hospital declines the retry of a debit that was not refunded.
+RETRIED_REASONS = ("deadline", "failed", HUB_RESTORED_REASON, "already_answered")
 # The ConflictError of a SetMembership that must start again.
 STALE_MEMBERSHIP_MESSAGE = "a restore of the hub overtook this change"
 # The ConflictError of a SubmitRun that must be sent again after RefuseAttempts.
@@ -123,6 +127,8 @@ class RunStatus(msgspec.Struct, frozen=True, array_like=True):
     is_provisional: bool = False
     # For an unfinished run: a digest of each hospital's last LossEntry, or empty without any.
     loss_digest: Digest = b""
+    # In the reply to SubmitRun, if the run is not admitted. Only run is then valid besides.
+    ballot: BallotStatus | None = None
 
 
 class RunRow(msgspec.Struct, frozen=True, array_like=True):
@@ -291,8 +297,10 @@ class SubmitRun(Call[RunStatus], frozen=True):
     was_admitted: bool = False
     # The RunStatus.loss_digest of that admission, if the client has it.
     loss_digest: Digest = b""
-    # Whether the call has not waited for earlier fits, so that no reservation of the run counts.
-    skips_wait: bool = False
+    # See protocol/ballots.py. With 1, no ballot refuses the run.
+    min_contributors: EncodedMinContributors = 1
+    # That of the open ballot in the previous reply, for which the call then waits.
+    ballot_number: Count = 0
 
     def is_refusal_final(self, error: BaseException) -> bool:
         # These follow from the signed bytes or from a final state, or else the log records them.
@@ -490,6 +498,10 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     closures: ClosurePage | None = None
     # The large runs of a backlog. With runs, they are consecutive among the owner's open runs.
     deferred_runs: list[DeferredRun] = []
+    # Every reply repeats these, until the hub has their votes.
+    vote_requests: list[VoteRequest] = []
+    # The OpenRun.sequence of each run that the owner must not debit until a later reply omits it.
+    blocked_sequences: list[Count] = []
 
 
 class PullWork(Call[Work | None], frozen=True):
@@ -611,6 +623,7 @@ class Report(Call[list[Outcome]], frozen=True):
     lost_origins: list[Digest] = []
     # The hash of the record at loss_position. Another history can have a LossEntry there too.
     loss_hash: Digest = b""
+    votes: list[Vote] = []
 
 
 class ReturnedRequest(msgspec.Struct, frozen=True, array_like=True):

@@ -33,6 +33,7 @@ _MIN_OVERLAP_SHARE, _MIN_OVERLAP_COUNT = 0.9, 5
 _EXCLUSION_DESCRIPTIONS = {
     "pending": "It is silent, but can still answer until the deadline.",
     "cannot_finish": "Its budget or a cap could no longer pay for the rest of the fit.",
+    "contested": "Earlier runs that it had not answered could leave too little for this one.",
     "deadline": "It did not answer before the deadline.",
     "budget_exhausted": (
         "Its privacy budget for this year is too small for the run, "

@@ -19,6 +19,7 @@ from riverbend.hub.state.run import Run
 from riverbend.node.service import InterimSender, StreamedReply
 from riverbend.node.waiters import Waiters
 from riverbend.protocol import hub_calls
+from riverbend.protocol.ballots import VoteRequest
 from riverbend.protocol.closures import DELIVERED
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import Signed, decode, encode
@@ -228,9 +229,10 @@ class PullStreams:
         runs |= {} if inbox.has_more_runs else stream.runs
         stream.has_more_runs = inbox.has_more_runs
         stream.runs = {sequence: runs[sequence] for sequence in sorted(runs)}
+        has_other_blocks = inbox.blocked_sequences != stream.inbox.blocked_sequences
         stream.is_synced, stream.inbox = inbox.runs is not None, replace(inbox, runs=None)
-        stream.has_unsent_items = any(
-            (inbox.cancellations, inbox.integrations, inbox.missing_run_ids)
+        stream.has_unsent_items = has_other_blocks or any(
+            (inbox.cancellations, inbox.integrations, inbox.missing_run_ids, inbox.vote_requests)
         )
 
     def _find_newer_records(self, call: hub_calls.PullWork) -> NetworkRecords | None:
@@ -275,6 +277,11 @@ class PullStreams:
             previous_sequence=previous_sequence,
             closures=closures,
             deferred_runs=[_announce_run(run, now) for run in deferred],
+            vote_requests=[
+                VoteRequest(number, cast(Signed, msgspec.Raw(signed)))
+                for number, signed in inbox.vote_requests
+            ],
+            blocked_sequences=inbox.blocked_sequences,
         )
 
 

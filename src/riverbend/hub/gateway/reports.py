@@ -75,7 +75,8 @@ def pack_report(owner: str, report: Report, store_item: Callable[[bytes], Item])
         [answer.run_id for answer in report.answers],
         answers,
         {item.dataset: encode(item) for item in report.budgets if get_owner(item.dataset) == owner},
-        replace(report, receipt=None, answers=[], budgets=[]) if has_changes else None,
+        replace(report, receipt=None, answers=[], budgets=[], votes=[]) if has_changes else None,
+        report.votes,
     )
 
 

@@ -7,6 +7,7 @@ import msgspec
 
 from riverbend.hub import messages
 from riverbend.hub.link import ReplicaLink
+from riverbend.privacy.limits import RequestPrices
 from riverbend.protocol import hub_calls
 from riverbend.protocol.documents import RequestDocument, RunLimits
 from riverbend.protocol.encoding import Signed, decode
@@ -22,6 +23,7 @@ class CachedRequest:
 
     encoded: bytes
     limits: RunLimits
+    prices: RequestPrices
     researchers: frozenset[str]
     is_integrated: bool = False
 
@@ -70,7 +72,7 @@ class RequestCache:
             return request
         document = decode(decode(encoded, Signed).payload, RequestDocument)
         researchers = frozenset((document.author, *document.draft.collaborators))
-        request = CachedRequest(encoded, RunLimits(document), researchers)
+        request = CachedRequest(encoded, RunLimits(document), RequestPrices(document), researchers)
         return self._requests.store_value(request_id, request, len(encoded))
 
     async def get_document(

@@ -20,6 +20,7 @@ from riverbend.hub.state.run import Phase, Run
 from riverbend.node.service import LargeReply
 from riverbend.node.waiters import Waiters
 from riverbend.protocol import hub_calls
+from riverbend.protocol.ballots import BallotStatus
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.values import MAX_RESULT_VALUE_COUNT
@@ -50,6 +51,13 @@ def _check_result_size(run: RunDocument, value_count: int) -> None:
         )
 
 
+def _prepare_ballot_status(run: Signed, ballot: BallotStatus) -> LargeReply:
+    async def build_status() -> hub_calls.RunStatus:
+        return hub_calls.RunStatus("running", run, 0, [], [], ballot=ballot)
+
+    return LargeReply(len(run.payload), build_status)
+
+
 def _get_phase(found: FoundRun) -> Phase:
     entry = found.entry
     return Phase.FINAL if entry.final or not entry.unfinished else entry.unfinished.phase
@@ -74,7 +82,7 @@ class RunApi:
         self._throttle = throttle
         self._get_unix_milliseconds = get_unix_milliseconds
         self._loop = asyncio.get_running_loop()
-        self._admissions: Batcher[Admission, FoundRun | None] = Batcher(self._admit_runs, 0)
+        self._admissions: Batcher[Admission, FoundRun | int | None] = Batcher(self._admit_runs, 0)
         self._reads: Batcher[str, FoundRun] = Batcher(self._find_runs, 0)
         # The researcher of each run whose end the feed will bring.
         self._watched_runs: dict[str, str] = {}
@@ -119,7 +127,9 @@ class RunApi:
         self._waiters.notify_key(run_id)
         self._provisional_waiters.notify_key(run_id)
 
-    async def _admit_runs(self, batch: list[Admission]) -> list[FoundRun | RiverbendError | None]:
+    async def _admit_runs(
+        self, batch: list[Admission]
+    ) -> list[FoundRun | RiverbendError | int | None]:
         return decode_errors(await self._link.call(messages.AdmitRuns(batch)))
 
     async def _find_runs(self, run_ids: list[str]) -> list[FoundRun | RiverbendError]:
@@ -131,8 +141,8 @@ class RunApi:
         document = decode(call.run.payload, RunDocument)
         record_step("received", map(RunDocument.compute_id, [document]))
         await self._link.check_caller(caller)
-        limits = (await self._requests.load_request(caller, document.request_id)).limits
-        signed = call.run
+        request = await self._requests.load_request(caller, document.request_id)
+        limits, signed = request.limits, call.run
         if document.defaults:
             document = limits.fill_defaults(document)
             signed = replace(signed, payload=encode(document))
@@ -140,8 +150,13 @@ class RunApi:
         async with self._throttle.take_turn(caller.name, sum(map(len, lists))):
             names = set(limits.check_run(document))
         _check_result_size(document, limits.request.release.value_count)
-        if call.is_unchecked and (limits.request.needs_run_check or limits.request.draft.paced):
-            raise InvalidRequestError("the client must check this run's texts and balances")
+        if call.is_unchecked and limits.request.needs_run_check:
+            raise InvalidRequestError("the client must check this run's texts")
+        if call.min_contributors > len(document.datasets):
+            raise InvalidRequestError(
+                f"min_contributors is {call.min_contributors}, but the run has only "
+                f"{len(document.datasets)} dataset{'s' * (len(document.datasets) > 1)}"
+            )
         domains = limits.request.draft.statistic.parameters
         for name in names.intersection(call.non_text_parameters):
             if domains[name].type == "text":
@@ -150,7 +165,12 @@ class RunApi:
             await self._link.call(
                 messages.RequireZcdp(document.compute_id(), document.datasets, call.is_key_new)
             )
+        ballot_number = call.ballot_number
         while True:
+            if ballot_number:
+                wait = messages.AwaitBallot(document.compute_id(), ballot_number)
+                if ballot := await self._link.call(wait):
+                    return _prepare_ballot_status(signed, ballot)
             waited_milliseconds = min(
                 (self._loop.time() - started_at) * 1000,
                 document.deadline_milliseconds * _MAX_WAITED_SHARE,
@@ -164,14 +184,14 @@ class RunApi:
                 is_key_new=call.is_key_new,
                 was_admitted=call.was_admitted,
                 loss_digest=call.loss_digest,
-                allows_reuse=document.allows_reuse(bool(limits.request.draft.shared)),
-                skips_wait=call.skips_wait,
+                terms=request.prices.build_terms(document),
+                min_contributors=call.min_contributors,
             )
-            if found := await self._admissions.submit_input(
-                admission, False, admission.count_bytes()
-            ):
+            found = await self._admissions.submit_input(admission, False, admission.count_bytes())
+            if isinstance(found, FoundRun):
                 break
-            await asyncio.sleep(_REASSESSMENT_SECONDS)
+            if not (ballot_number := found or 0):
+                await asyncio.sleep(_REASSESSMENT_SECONDS)
         record_step("admitted", [admission.run_id])
         await self._accept_run(caller, admission.run_id, found)
         resumption = hub_calls.ResumeRun(admission.run_id, True, call.omits_partials, call.run)

@@ -5,12 +5,13 @@ import msgspec
 from riverbend.hub.blobs.format import Extent, Item
 from riverbend.hub.state.run import ClockReading, Run, decode_deliveries
 from riverbend.node.store import Command, StoreRevocations
+from riverbend.privacy.limits import PriceTerms
+from riverbend.protocol.ballots import Vote
 from riverbend.protocol.documents import RunDocument, get_owner
 from riverbend.protocol.encoding import Count, Name, Signed, decode_union, encode
 from riverbend.protocol.fits import is_counted_run
 from riverbend.protocol.hub_calls import CancellationCause, OwnerLoad, Report
 from riverbend.protocol.network_records import Departure
-from riverbend.protocol.reservations import EpsilonTotals
 from riverbend.transport.identity import Identity, RevocationList
 
 
@@ -66,14 +67,14 @@ class Admission(_Record, frozen=True):
     is_counted: bool = True
     was_admitted: bool = False
     loss_digest: bytes = b""
-    # Whether a hospital may answer it from stored values, without a charge.
-    allows_reuse: bool = False
+    # None for a run that is never debited.
+    terms: PriceTerms | None = None
     # As in SubmitRun.
-    skips_wait: bool = False
+    min_contributors: int = 1
 
     def count_bytes(self) -> int:
         """Return an upper bound on the encoded size. The other texts also occur in signed."""
-        return 2 * len(self.signed)
+        return 3 * len(self.signed) + 64 * len(self.terms.later_rounds if self.terms else ())
 
     @classmethod
     def from_document(
@@ -126,6 +127,7 @@ class LoggedReport(_Record, frozen=True, tag=1):
     # The report without its receipt, answers and budgets, if it has decisions, schemas or
     # publications, or ends a sync.
     changes: Report | None
+    votes: list[Vote] = []
 
     def list_items(self) -> list[Item | None]:
         """Return everything that may be in a blob."""
@@ -207,24 +209,20 @@ class ShareDeadlines(FencedCommand, frozen=True):
     remaining_milliseconds: list[tuple[Count, Count]]
 
 
-class ReserveRuns(Command, frozen=True):
-    """Order a ReserveDebits, whose epsilons are here by run id."""
+class EndWaits(FencedCommand, frozen=True):
+    """What the leader's clock has decided; see hub/ballot_timer.py."""
 
-    researcher: Name
-    request_id: Name
-    epsilons: dict[Name, Count]
-    datasets: list[Name]
-    rank: Count = 0
-    silent_owners: tuple[Name, ...] = ()
-    # None unless it is of a fit.
-    spare_epsilons: EpsilonTotals | None = None
-    caller_id: Count = 0
-    # For a release: the other callers that have not renewed for a whole lease.
-    expired_caller_ids: tuple[Count, ...] = ()
+    # The ballots up to this number stop awaiting silent_owners.
+    last_number: Count
+    silent_owners: list[Name]
+    expired_numbers: list[Count]
+    # Items of PriceTable.list_expiring_holds.
+    expired_holds: list[tuple[Name, str]]
+    clock: ClockReading
 
 
-class ExpireReservations(Command, frozen=True):
-    """End the reservations of runs whose lease the leader has found expired."""
+class ReleaseHolds(Command, frozen=True):
+    """Apply a ReleaseRounds."""
 
     run_ids: list[Name]
 
@@ -351,8 +349,8 @@ HubCommand = (
     | ConfirmOutcomes
     | OpenStore
     | ShareDeadlines
-    | ReserveRuns
-    | ExpireReservations
+    | EndWaits
+    | ReleaseHolds
     | CommitArchive
     | AddRequest
     | RefuseRunAttempts

@@ -9,20 +9,22 @@ import apsw
 from riverbend.hub.blobs.format import Item
 from riverbend.hub.state import commands
 from riverbend.hub.state.attempts import AttemptTable
+from riverbend.hub.state.ballots import Ballot, BallotTable
 from riverbend.hub.state.blobs import BlobTable
 from riverbend.hub.state.durability import clear_durable_changes, is_catalog_durable
 from riverbend.hub.state.owners import OwnerRecord, OwnerTable
+from riverbend.hub.state.prices import PriceTable
 from riverbend.hub.state.receipts import ReceiptTable
 from riverbend.hub.state.recovery.departures import DepartureRecovery
 from riverbend.hub.state.recovery.generations import Generations
 from riverbend.hub.state.recovery.results import ResultRecovery
 from riverbend.hub.state.requests import RequestTable, RunQuota
-from riverbend.hub.state.reservations import ReservedRunTable
 from riverbend.hub.state.run import ClockReading, Run, decode_deliveries
 from riverbend.hub.state.runs import RunEntry, RunTable
 from riverbend.hub.state.verdicts import VerdictRule
 from riverbend.hub.state.votes import DecisionRecord, VoteTable
 from riverbend.node.store import Store, StoreRevocations
+from riverbend.protocol.ballots import DEFAULT_CONTRIBUTORS, BallotStatus
 from riverbend.protocol.closures import PENDING
 from riverbend.protocol.documents import RequestDocument, compute_request_id, get_owner
 from riverbend.protocol.encoding import decode, decode_union
@@ -47,12 +49,13 @@ from riverbend.transport.identity import RevocationList
 
 _CACHE_KIBIBYTES = 64 * 1024
 Result = TypeVar("Result")
+AdmissionResult = RunEntry | BallotStatus | RiverbendError
 
 
 class BatchResult(NamedTuple):
     """The results of an ApplyBatch, parallel to its admissions and to its groups of reports."""
 
-    admissions: list[RunEntry | RiverbendError]
+    admissions: list[AdmissionResult]
     report_groups: list[list[list[Outcome] | RiverbendError] | RiverbendError]
 
 
@@ -61,6 +64,14 @@ def _catch_refusal(function: Callable[..., Result], *arguments: object) -> Resul
         return function(*arguments)
     except RiverbendError as error:
         return error.with_traceback(None)
+
+
+def _check_fingerprint(admission: commands.Admission, fingerprint: bytes) -> None:
+    if fingerprint != admission.fingerprint:
+        raise ConflictError(
+            f"the idempotency_key already names run {admission.run_id}, which has other "
+            "parameters, datasets or epsilon"
+        )
 
 
 def _list_decision_records(owner: str, report: Report) -> list[DecisionRecord]:
@@ -85,7 +96,7 @@ class HubState:
         self.on_owner_change: Callable[[str], None] = lambda _: None
         self.on_epoch: Callable[[], None] = lambda: None
         self.on_deadlines: Callable[[commands.ShareDeadlines], None] = lambda _: None
-        self.on_reservation: Callable[[commands.ReserveRuns], None] = lambda _: None
+        self.on_ballot_end: Callable[[Ballot], None] = lambda _: None
         # The runs that each owner has answered since this process started. It decides nothing here.
         self.answer_counts: collections.Counter[str] = collections.Counter()
         # The same holds for each owner's last Report.load.
@@ -105,7 +116,9 @@ class HubState:
         self.attempts = AttemptTable(store)
         self.votes = VoteTable(store, self.owners, self.on_request_change, notify_owner)
         self.runs = RunTable(store, self._handle_run_change)
-        self.reservations = ReservedRunTable(store, self.runs)
+        self.prices = PriceTable(store, self.owners, self.requests, self.runs)
+        self.runs.on_answer = self.prices.record_answer
+        self.ballots = BallotTable(store, self.prices, self.runs, notify_owner)
         self.verdicts = VerdictRule(self.runs, self.owners, notify_owner)
         self.results = ResultRecovery(
             store, self.blobs, self.requests, self.votes, self.runs, self.verdicts, notify_owner
@@ -116,7 +129,8 @@ class HubState:
         )
 
     def _handle_run_change(self, run: Run) -> None:
-        self.reservations.record_run_change(run)
+        self.prices.record_run_change(run)
+        self.ballots.record_run_change(run)
         self.on_run_change(run)
 
     def observe_membership(self, index: int) -> None:
@@ -130,6 +144,8 @@ class HubState:
         """
         self.blobs.close_stores()
         self.attempts.delete_refusals()
+        for ballot in self.ballots.delete_ballots():
+            self.on_ballot_end(ballot)
         # A revocation that a hospital has returned records no departure by itself.
         self.departures.record_departures()
         self.generations.end_generation(is_history_lost)
@@ -138,7 +154,10 @@ class HubState:
 
     def apply(self, index: int, command: bytes) -> object:
         """Apply one command. A refusal is returned as a RiverbendError."""
+        # That of the command, if it has one.
+        self._clock = ClockReading()
         result = _catch_refusal(self._apply_command, index, command)
+        self._end_ballots()
         self._save_changes()
         return result
 
@@ -150,6 +169,8 @@ class HubState:
         """Write what is kept only in memory until a checkpoint."""
         self.runs.flush()
         self.owners.save_changes()
+        self.prices.flush()
+        self.ballots.flush()
         self.store.flush_tables()
 
     def _apply_command(self, index: int, encoded_command: bytes) -> object:
@@ -181,11 +202,12 @@ class HubState:
                 self._store_revocations(command.revocations)
             case commands.ShareDeadlines():
                 self.on_deadlines(command)
-            case commands.ReserveRuns():
-                self.reservations.reserve_runs(index, command)
-                self.on_reservation(command)
-            case commands.ExpireReservations():
-                self.reservations.delete_leased_rows(command.run_ids)
+            case commands.EndWaits():
+                self._clock = command.clock
+                self.prices.expire_holds(command.expired_holds)
+                self.ballots.end_waits(command)
+            case commands.ReleaseHolds():
+                self.prices.release_holds(command.run_ids)
             case commands.CommitArchive():
                 self._commit_archive(command)
             case commands.DrawChangeNumber():
@@ -227,40 +249,93 @@ class HubState:
 
     def _apply_batch(self, batch: commands.ApplyBatch) -> BatchResult:
         self.blobs.count_batch(batch.store, batch.number)
+        self._clock = batch.clock
         for run_id in batch.expired_run_ids:
             self.verdicts.expire_run(run_id)
         admissions = self._admit_runs(batch) if batch.admissions else []
         groups = [_catch_refusal(self._apply_report_group, item) for item in batch.report_groups]
         return BatchResult(admissions, groups)
 
-    def _admit_runs(self, batch: commands.ApplyBatch) -> list[RunEntry | RiverbendError]:
+    def _admit_runs(self, batch: commands.ApplyBatch) -> list[AdmissionResult]:
         if error := self.generations.find_access_error():
             return [error] * len(batch.admissions)
         quotas: dict[str, RunQuota] = {}
         stored_ids = self.runs.list_stored_ids([item.run_id for item in batch.admissions])
         results = [
-            _catch_refusal(self._admit_run, item, stored_ids, quotas, batch.clock)
-            for item in batch.admissions
+            _catch_refusal(self._admit_run, item, stored_ids, quotas) for item in batch.admissions
         ]
         for quota in quotas.values():
             self.requests.save_quota(quota)
         return results
 
     def _admit_run(
-        self,
-        admission: commands.Admission,
-        stored_ids: set[str],
-        quotas: dict[str, RunQuota],
-        clock: ClockReading,
-    ) -> RunEntry:
-        is_known = admission.run_id in stored_ids or admission.run_id in self.runs.unfinished
-        if is_known and (entry := self.runs.find_entry(admission.run_id)):
-            if entry.fingerprint != admission.fingerprint:
-                raise ConflictError(
-                    f"the idempotency_key already names run {admission.run_id}, which has other "
-                    "parameters, datasets or epsilon"
-                )
+        self, admission: commands.Admission, stored_ids: set[str], quotas: dict[str, RunQuota]
+    ) -> RunEntry | BallotStatus:
+        run_id, terms = admission.run_id, admission.terms
+        is_known = run_id in stored_ids or run_id in self.runs.unfinished
+        if is_known and (entry := self.runs.find_entry(run_id)):
+            _check_fingerprint(admission, entry.fingerprint)
             return entry
+        quota = self._check_admission(admission, quotas)
+        if ballot := self.ballots.ballots.get(run_id):
+            _check_fingerprint(admission, ballot.admission.fingerprint)
+            return ballot.build_status()
+        is_plain = admission.min_contributors in (DEFAULT_CONTRIBUTORS, 1)
+        if terms and is_plain and self.prices.fits_plainly(run_id, terms):
+            self.prices.add_price(run_id, terms, dict.fromkeys(terms.datasets, terms.epsilon))
+        elif terms:
+            exclusions = self.verdicts.list_exclusions(admission.owners, quota)
+            ballot = self.ballots.build_ballot(admission, exclusions)
+            if ballot.is_refused() or not ballot.is_decided():
+                self.ballots.add_ballot(ballot)
+                # Even a refusal is final only at the end of this command.
+                return BallotStatus(ballot.number, False, ballot.list_answers())
+            return self._open_agreed_run(ballot, quota)
+        return self._open_run(admission, quota)
+
+    def _open_run(self, admission: commands.Admission, quota: RunQuota) -> RunEntry:
+        run = self.verdicts.open_run(admission, quota, self.generations.current, self._clock)
+        return RunEntry(run.researcher, admission.fingerprint, [], run)
+
+    def _open_agreed_run(self, ballot: Ballot, quota: RunQuota) -> RunEntry:
+        admission = ballot.admission
+        self.prices.add_price(admission.run_id, ballot.terms, {})
+        for dataset, charges in ballot.get_charges().items():
+            self.prices.add_charges(admission.run_id, dataset, charges)
+        entry = self._open_run(admission, quota)
+        assert entry.unfinished
+        self.verdicts.exclude_owners(entry.unfinished, ballot.get_exclusions())
+        self.ballots.block_run(ballot, entry.unfinished)
+        return entry
+
+    def _end_ballots(self) -> None:
+        """Refuse or admit the run of each decided ballot."""
+        for ballot in self.ballots.take_decided_ballots():
+            if not ballot.is_refused():
+                # After an error here, the submitter's repetition gets the same one.
+                _catch_refusal(self._admit_decided_run, ballot)
+            if ballot.is_refused():
+                # No delayed copy of the submission may be admitted after its refusal.
+                self.attempts.refuse_attempts(ballot.admission.run_id, self.generations.current)
+            self.on_ballot_end(ballot)
+
+    def _admit_decided_run(self, ballot: Ballot) -> None:
+        admission = ballot.admission
+        if self.runs.find_entry(admission.run_id) or self.generations.find_access_error():
+            return
+        quota = self._check_admission(admission, {})
+        # A revocation or a removal can follow a hospital's agreement.
+        exclusions = self.verdicts.list_exclusions(admission.owners, quota)
+        for owner, position in zip(admission.owners, ballot.positions.values(), strict=True):
+            position.answer = exclusions.get(owner, position.answer)
+        if not ballot.is_refused():
+            self._open_agreed_run(ballot, quota)
+            self.requests.save_quota(quota)
+
+    def _check_admission(
+        self, admission: commands.Admission, quotas: dict[str, RunQuota]
+    ) -> RunQuota:
+        """Return the quota of a new run's request, which quotas caches, or raise its refusal."""
         request_id, generations = admission.request_id, self.generations
         if request_id not in quotas:
             quotas[request_id] = self.requests.load_quota(request_id)
@@ -278,14 +353,8 @@ class HubState:
             if admission.attempt_id:
                 attempt = Attempt.from_id(admission.attempt_id)
                 self.attempts.check_attempt(admission.run_id, attempt, generations.current)
-        try:
-            reserved_rows = self.reservations.check_admission(admission, quota)
-        except ConflictError:
-            self.attempts.refuse_attempts(admission.run_id, generations.current)
-            raise
-        run = self.verdicts.open_run(admission, quota, generations.current, clock)
-        self.reservations.record_admission(run, reserved_rows)
-        return RunEntry(run.researcher, admission.fingerprint, [], run)
+        quota.check_run(admission.researcher, admission.is_counted)
+        return quota
 
     def _refuse_attempts(self, command: commands.RefuseRunAttempts) -> Attempt | None:
         if self.runs.find_entry(command.run_id):
@@ -400,6 +469,7 @@ class HubState:
             self._apply_ledger_changes(logged, record)
             record.report_number = logged.number
             self.owner_loads[owner] = logged.load
+            self.ballots.apply_votes(owner, logged.votes)
             self.on_report(owner)
             has_new_version = logged.records_version > record.records_version
             if record.has_returned_records and has_new_version:
@@ -443,6 +513,7 @@ class HubState:
             if owner_record.copy_state != "confirmed":
                 self.votes.delete_records(owner, logged.first_position)
         self.owners.set_budgets(logged.budgets)
+        self.prices.forget_limits(logged.budgets)
         if logged.last_loss or owner_record.loss_position or owner_record.loss_hash:
             self.owners.set_last_loss(owner, *(logged.last_loss or (0, b"")))
         if report:

@@ -7,6 +7,7 @@ from collections.abc import Container
 import msgspec
 
 from riverbend.node.store import Store
+from riverbend.protocol.budgets import BudgetStatus
 from riverbend.protocol.catalogs import CatalogDocument
 from riverbend.protocol.documents import get_owner
 from riverbend.protocol.encoding import Signed, decode, encode
@@ -388,6 +389,12 @@ class OwnerTable:
     def set_budgets(self, budgets: dict[str, bytes]) -> None:
         """Store the encoded BudgetStatus of some datasets."""
         self._unsaved_budgets |= budgets
+
+    def find_budget(self, dataset: str) -> BudgetStatus | None:
+        """Return what the hospital of dataset has last reported."""
+        query = "SELECT budget FROM budgets WHERE dataset = ?"
+        encoded = self._unsaved_budgets.get(dataset) or self._store.fetch_value(query, dataset)
+        return decode(encoded, BudgetStatus) if encoded else None
 
     def save_changes(self) -> None:
         """Write the changed records and budgets."""

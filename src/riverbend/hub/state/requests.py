@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from riverbend.node.store import Store
 from riverbend.protocol.documents import RequestDocument, compute_request_id, get_owner
-from riverbend.protocol.encoding import Signed, encode
+from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.hub_calls import MAX_RUNS_MESSAGE, RequestState
 from riverbend.system.errors import ConflictError, NotFoundError
 
@@ -32,18 +32,15 @@ class RunQuota:
         if self.library_run_counts is not None:
             self.library_run_counts[self.sequence, researcher] += 1
 
-    def count_run(self, researcher: str, is_counted: bool) -> None:
-        """Count a new run against max_runs if is_counted, or raise ConflictError."""
+    def check_run(self, researcher: str, is_counted: bool) -> None:
+        """Raise ConflictError unless a new run is allowed. It needs room if is_counted."""
         if self.state != "integrated":
             raise ConflictError(
                 f"the request is {self.state}, and only an integrated request can run"
             )
-        if not is_counted:
-            return
-        if self.get_run_count(researcher) >= self.max_runs:
+        if is_counted and self.get_run_count(researcher) >= self.max_runs:
             scope = "" if self.library_run_counts is None else f", for {researcher}"
             raise ConflictError(f"{MAX_RUNS_MESSAGE}, {self.max_runs}{scope}")
-        self.add_run(researcher)
 
 
 class RequestTable:
@@ -87,6 +84,12 @@ class RequestTable:
             "INSERT OR IGNORE INTO decisions VALUES (?, ?, ?, 'pending', '', '', NULL)",
             [(sequence, get_owner(dataset), dataset) for dataset in draft.datasets],
         )
+
+    def load_document(self, request_id: str) -> RequestDocument:
+        """Return the document of a stored request."""
+        query = "SELECT document FROM request_documents JOIN requests USING (sequence) WHERE id = ?"
+        signed = decode(self._store.fetch_value(query, request_id), Signed)
+        return decode(signed.payload, RequestDocument)
 
     def load_quota(self, request_id: str) -> RunQuota:
         """Return the quota of a request. save_quota stores the runs that it has counted."""

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from riverbend.hub.blobs.format import Item
 from riverbend.protocol.closures import DELIVERED, ClosureDocument, derive_final_state
+from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import Count, Signed, decode, encode
 from riverbend.protocol.hub_calls import RunState
 
@@ -87,6 +88,11 @@ _NO_PARTIAL_PREFIX = NO_DELIVERY[:2]
 def decode_deliveries(encoded: Sequence[bytes]) -> list[Delivery]:
     """Decode each item of encoded. One MessagePack array is far cheaper than a call for each."""
     return decode(b"".join((b"\xdd", len(encoded).to_bytes(4), *encoded)), list[Delivery])
+
+
+def decode_document(signed: bytes) -> RunDocument:
+    """Return the document of Run.signed or Admission.signed."""
+    return decode(decode(signed, Signed).payload, RunDocument)
 
 
 class Run(msgspec.Struct, array_like=True, gc=False):

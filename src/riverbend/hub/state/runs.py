@@ -52,6 +52,8 @@ class RunTable:
     def __init__(self, store: Store, on_change: Callable[[Run], None]) -> None:
         self._store = store
         self._on_change = on_change
+        # Called with a running attempt and the index of the owner that has just answered it.
+        self.on_answer: Callable[[Run, int], None] = lambda *_: None
         # Each is keyed by run id. unfinished has the running, closed and interrupted attempts.
         self.unfinished: dict[str, Run] = {}
         self.running: dict[str, Run] = {}
@@ -198,6 +200,7 @@ class RunTable:
         del self.inboxes[owner][run.id]
         index, answers = run.get_owner_index(owner), run.answers
         answers[index], run.deliveries[index] = answer, delivery
+        self.on_answer(run, index)
         if run.sequence > self._saved_sequence:
             self._deferred_runs[run.sequence] = run
         else:

@@ -60,22 +60,33 @@ class VerdictRule:
     def open_run(
         self, admission: Admission, quota: RunQuota, generation: int, clock: ClockReading
     ) -> Run:
-        """Count a run whose id is new toward max_runs, and offer it to its owners."""
-        quota.count_run(admission.researcher, admission.is_counted)
+        """Count a new run that quota allows toward max_runs, and offer it to its owners."""
+        if admission.is_counted:
+            quota.add_run(admission.researcher)
         run = build_run(admission, Phase.RUNNING)
         run.generation, run.opened_at = generation, clock
         self._runs.add_run(run, quota.sequence, admission.fingerprint)
         self.exclude_ineligible_owners(run, quota)
         return run
 
+    def list_exclusions(self, owners: list[str], quota: RunQuota) -> dict[str, str]:
+        """Return the reason for each of owners that has revoked the request, or was removed."""
+        removed_owners = self._owners.removed_names
+        return {
+            owner: "removed" if owner in removed_owners else "revoked"
+            for owner in (owners if quota.revoked_owners or removed_owners else ())
+            if owner in removed_owners or owner in quota.revoked_owners
+        }
+
     def exclude_ineligible_owners(self, run: Run, quota: RunQuota) -> None:
         """Exclude from an opened run the owners that have revoked its request or were removed."""
-        removed_owners = self._owners.removed_names
-        for owner in run.list_owners(PENDING) if quota.revoked_owners or removed_owners else ():
-            if owner in removed_owners:
-                self._runs.record_answer(run, owner, "removed")
-            elif owner in quota.revoked_owners:
-                self._runs.record_answer(run, owner, "revoked")
+        self.exclude_owners(run, self.list_exclusions(run.owners, quota))
+
+    def exclude_owners(self, run: Run, reasons: dict[str, str]) -> None:
+        """Record each reason as the answer of its owner, unless that has one."""
+        for owner, reason in reasons.items():
+            if run.get_answer(owner) == PENDING:
+                self._runs.record_answer(run, owner, reason)
 
     def exclude_removed_owner(self, owner: str) -> None:
         """Stop waiting for the answers of owner. The partials that it has delivered stay."""

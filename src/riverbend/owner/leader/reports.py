@@ -17,6 +17,7 @@ from riverbend.owner.leader.receipts import ReceiptBuilder
 from riverbend.owner.leader.uploads import EnvelopeUploader
 from riverbend.owner.state.debits import Debit
 from riverbend.owner.state.machine import OwnerState
+from riverbend.protocol.ballots import Vote
 from riverbend.protocol.hub_calls import REPORT_INTERVAL_SECONDS, Answer, Outcome, OwnerLoad, Report
 from riverbend.system.errors import UnavailableError
 from riverbend.system.timers import TIMER_RESOLUTION_SECONDS, Timer
@@ -63,6 +64,7 @@ class ReportStream:
     get_latest_day: Callable[[], int] = lambda: 0
     _reported_version: int = 0
     _declines: list[Answer] = field(default_factory=list)
+    _votes: list[Vote] = field(default_factory=list)
     # The debits of the outstanding reports.
     _claimed_positions: set[int] = field(default_factory=set)
     _query_times: dict[int, float] = field(default_factory=dict)
@@ -109,6 +111,11 @@ class ReportStream:
         """Tell the hub in the next report that a run gets no partial."""
         self._declines.append(Answer(run_id, reason))
         self._queue.needs_report.set()
+
+    def add_vote(self, vote: Vote) -> None:
+        """Send vote in the next report."""
+        self._votes.append(vote)
+        self.request_heartbeat()
 
     def request_heartbeat(self) -> None:
         """Send a report soon, which shows the hub that this hospital is not silent."""
@@ -184,6 +191,8 @@ class ReportStream:
             return False
         load, version = self._measure_load(now), self.records_version
         report = replace(report, answers=self._declines, records_version=version, load=load)
+        if self._votes:
+            report, self._votes = replace(report, votes=self._votes), []
         self._report_time, self._is_heartbeat_due = now, False
         self._declines, self._reported_version = [], self.records_version
         self._number, self._has_failed[report.number] = report.number, False

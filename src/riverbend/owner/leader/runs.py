@@ -19,6 +19,7 @@ from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.integrations import Integrator
 from riverbend.owner.leader.reuse import DrawReuser
 from riverbend.owner.leader.uploads import EnvelopeUploader
+from riverbend.owner.leader.voter import BlockedRuns
 from riverbend.owner.state import release
 from riverbend.owner.state.commands import Candidate, Hold, Resume, ReusePlan, RunTerms
 from riverbend.owner.state.debits import Debit
@@ -34,7 +35,6 @@ from riverbend.protocol.documents import (
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.envelope import read_draws
 from riverbend.protocol.hub_calls import HUB_RESTORED_REASON, RESTORED_REASON, OpenRun
-from riverbend.protocol.reservations import FREE
 from riverbend.protocol.values import VALUE_BYTES
 from riverbend.system.errors import (
     InvalidRequestError,
@@ -68,7 +68,7 @@ RUN_RESULTS = (
     *("budget_unconfirmed", "expired", "library_cap", "needs_approval", "pace_limit"),
     NEEDS_IMPORT,
     YEAR_NOT_OPEN,
-    *("needs_zcdp", AFFORDABLE, FREE, HUB_RESTORED_REASON),
+    *("needs_zcdp", AFFORDABLE, HUB_RESTORED_REASON),
     *("already_answered", "budget_exhausted", "deadline", "failed", "invalid_run", "max_runs"),
     *("needs_revision", "request_cap", "researcher_cap", "restored", "revoked", "unknown_dataset"),
 )
@@ -112,7 +112,8 @@ class RunServer:
     _run_ids: set[str] = field(default_factory=set)
 
     def __post_init__(self) -> None:
-        self._reuser = DrawReuser(self._credentials, self._state, self._queue)
+        self.blocked_runs = BlockedRuns()
+        self.reuser = DrawReuser(self._credentials, self._state, self._queue)
 
     def add_run(self, open_run: OpenRun, answered_at: float) -> None:
         """Start serving a run of a reply that the hub wrote no earlier than answered_at."""
@@ -131,25 +132,15 @@ class RunServer:
             self._run_ids.add(run_id)
             record_step("pulled", [run_id])
             self._queue.expects_holds = True
-            previous_id, previous_retry_id, *_ = *run.list_previous_ids(), "", ""
-            terms = RunTerms(
-                run_id,
-                run.request_id,
-                datasets[0],
-                run.researcher,
-                run.epsilon,
-                follows_loss=open_run.follows_loss,
-                previous_run_id=previous_id,
-                previous_retry_id=previous_retry_id,
-                alternate_run_id=run.compute_alternate_id(),
-            )
+            terms = RunTerms.from_document(run, datasets[0], open_run.follows_loss)
             offer = _Offer(open_run.run, run, terms, deadline, expiry_time)
-            self._link.tasks.create_task(self._serve_run(offer))
+            self._link.tasks.create_task(self._serve_run(offer, open_run.sequence))
 
-    async def _serve_run(self, offer: _Offer) -> None:
+    async def _serve_run(self, offer: _Offer, sequence: int) -> None:
         terms = offer.terms
         try:
             async with asyncio.timeout_at(offer.deadline):
+                await self.blocked_runs.wait_until_unblocked(sequence)
                 result = await retry_while_unavailable(lambda: self._try_run(offer), _RETRY_SECONDS)
         except TimeoutError:
             result = "deadline"
@@ -214,11 +205,11 @@ class RunServer:
             return await self._debit_with_reuse(offer)
         if obstacle:
             return obstacle
-        with self._reuser.announce_question(self._reuser.compute_question(terms, offer.run)):
+        with self.reuser.announce_question(self.reuser.compute_question(terms, offer.run)):
             return await self._submit_command(offer, await self._prepare_hold(offer))
 
     async def _debit_with_reuse(self, offer: _Offer) -> str:
-        rule, reuser = self._state.release, self._reuser
+        rule, reuser = self._state.release, self.reuser
         # What stops even a zero debit.
         if obstacle := rule.find_obstacle(replace(offer.terms, plan=ReusePlan())):
             return obstacle
@@ -238,7 +229,7 @@ class RunServer:
         hold = await self._prepare_hold(offer)
         if offer.terms.get_new_epsilon():
             # An equal run that did not wait may have been settled during the scan.
-            terms = self._reuser.plan_run(offer.terms, offer.run)
+            terms = self.reuser.plan_run(offer.terms, offer.run)
             if not terms.get_new_epsilon():
                 return await self._debit_planned_run(offer._replace(terms=terms))
         return await self._submit_command(offer, hold)
@@ -249,12 +240,12 @@ class RunServer:
         if state.governance.datasets[terms.dataset].may_be_misread:
             return self._find_unconfirmed_reason(terms)
         if offer.run.is_check:
-            return AFFORDABLE if terms.get_new_epsilon() else FREE
+            return AFFORDABLE
         self._link.expiry_times[terms.run_id] = offer.expiry_time
         publication_id = state.governance.datasets[terms.dataset].publication_id
         fields = (terms, offer.signed, offer.run.parameters, publication_id)
         if self._should_debit_early(offer):
-            signer = self._reuser.check_run(offer.signed, terms.dataset)
+            signer = self.reuser.check_run(offer.signed, terms.dataset)
             inputs = Candidate(signer.serial_number, b"", b"", b"", ENGINE_VERSION, signer)
             hold = Hold(get_unix_milliseconds(), *fields, inputs, self._queue.sender.id)
             self._queue.add_early_hold(hold)
@@ -288,7 +279,7 @@ class RunServer:
         return (
             self._is_latency_bound()
             and not terms.plan
-            and not self._uploader.needs_upload(VALUE_BYTES * self._reuser.count_values(terms))
+            and not self._uploader.needs_upload(VALUE_BYTES * self.reuser.count_values(terms))
             # A run that has waited this long may be late, or find an equal run's draw.
             and offer.deadline - link.get_time() > offer.run.deadline_milliseconds / 2000
             # During an upgrade, a worker's value could have other inputs than the pinned ones.
@@ -342,7 +333,7 @@ class RunServer:
 
     async def _build_candidate(self, offer: _Offer) -> Candidate | None:
         """Return None if a draw of the run's plan is lost, or stems from other software."""
-        terms, reuser = offer.terms, self._reuser
+        terms, reuser = offer.terms, self.reuser
         if not terms.plan:
             return await self._compute_candidate(offer)
         signer = reuser.check_run(offer.signed, terms.dataset)

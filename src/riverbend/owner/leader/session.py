@@ -20,6 +20,7 @@ from riverbend.owner.leader.recovery import LedgerSync
 from riverbend.owner.leader.reports import ReportStream
 from riverbend.owner.leader.runs import RunServer
 from riverbend.owner.leader.uploads import EnvelopeUploader
+from riverbend.owner.leader.voter import Voter
 from riverbend.owner.leader.years import (
     UptimeClock,
     choose_day,
@@ -126,6 +127,10 @@ class HubSession:
         self._reports = ReportStream(
             state, link, session.number, queue, receipts, uploader, version, *getters
         )
+        self._voter = Voter(
+            *(credentials.identity.group, state, link, self._integrator, queue),
+            *(self._runs.reuser, self._reports.add_vote, self._get_latest_day),
+        )
         PullStream(link, session.number, version, self._handle_work).start_pulls()
         link.tasks.create_task(self._reports.send_reports())
         await self._sync.return_records(self._reports.allow_receipts)
@@ -149,7 +154,7 @@ class HubSession:
         self._link.client.prefer_address(work.preferred_address)
         if work.network_records:
             await self._store_network_records(work.network_records)
-        if self._start_year_if_due(work.clock) and work.runs:
+        if self._start_year_if_due(work.clock) and (work.runs or work.vote_requests):
             self._link.tasks.create_task(self._add_runs_in_new_year(work, answered_at))
         else:
             self._add_runs(work, answered_at)
@@ -178,8 +183,12 @@ class HubSession:
         self._is_vetoing = False
 
     def _add_runs(self, work: hub_calls.Work, answered_at: float) -> None:
+        self._runs.blocked_runs.apply_work(work)
         for open_run in work.runs:
             self._runs.add_run(open_run, answered_at)
+        # The runs that DeferredRunFetcher has downloaded come without the hub's requests.
+        if work.vote_requests or not work.runs:
+            self._voter.set_requests(work.vote_requests)
 
     async def _add_runs_in_new_year(self, work: hub_calls.Work, answered_at: float) -> None:
         """A year or a day that has ended must neither admit the runs nor decline them."""

@@ -289,6 +289,18 @@ class Budgets:
                 usage[name] = amounts
         return usage or None
 
+    def get_cap_usage(
+        self, budget: BudgetStatus, request_id: str, researcher: str
+    ) -> dict[str, int]:
+        """Return Vote.cap_usage."""
+        usage = {}
+        for name, scopes in _list_usage_scopes(budget).items():
+            key = request_id if name == "request" else researcher
+            usage[name] = sum(
+                self.spending[budget.dataset, budget.year, item, key] for item in scopes
+            )
+        return usage
+
     @staticmethod
     def _get_usage_version(budget: BudgetStatus) -> object:
         return budget.year, pacing.get_daily_scope(budget)

@@ -12,6 +12,7 @@ from riverbend.node.store import Command, StoreRevocations
 from riverbend.owner.state.publications import Publication
 from riverbend.protocol import ledger
 from riverbend.protocol.closures import RunRecord
+from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import Count, Name, Signed
 from riverbend.protocol.exclusion_calls import AddExclusionPart, ConfirmExclusions
 from riverbend.protocol.hub_calls import ReturnedRequest
@@ -178,6 +179,24 @@ class RunTerms(msgspec.Struct, frozen=True, array_like=True):
     # The retry of previous_run_id, and the other run of this round.
     previous_retry_id: str = ""
     alternate_run_id: str = ""
+
+    @classmethod
+    def from_document(
+        cls, run: RunDocument, dataset: str, follows_loss: bool = False
+    ) -> "RunTerms":
+        """Return the terms of run at one of its datasets, without a plan and a day."""
+        previous_id, previous_retry_id, *_ = *run.list_previous_ids(), "", ""
+        return cls(
+            run.compute_id(),
+            run.request_id,
+            dataset,
+            run.researcher,
+            run.epsilon,
+            follows_loss=follows_loss,
+            previous_run_id=previous_id,
+            previous_retry_id=previous_retry_id,
+            alternate_run_id=run.compute_alternate_id(),
+        )
 
     def get_new_epsilon(self) -> int:
         """Return the epsilon of the noise that has to be drawn, or 0 if the run needs no scan."""

@@ -1,0 +1,41 @@
+# Ballots: nobody pays for a run that cannot be complete
+
+## Problem
+
+Each hospital debited runs in its own finishing order, and declined what no longer fit. Of 300 runs at epsilon 0.1 against budgets for 100, only 35 were complete, and 65% of the charges went to
+incomplete results. With one hospital exhausted, three others spent their whole year in 5 s. Only paced runs, margins and fits had a check. It ran in the client, with leases, ranks and polling,
+and had collected about 20 bugs, six of them open.
+
+## Design
+
+[The hub](../docs/hub.md#ballots) has the rules. These decisions led to them.
+
+- **A ballot precedes the admission.** The first plan made a vote a kind of answer within a `Run`. A refused run would then have needed a closure, a refund of `max_runs` and of its key, and rules for
+  restores. A ballot that is no run needs none of that: the end of a generation deletes it, and the existing refusal of attempts makes its outcome final. `Run` and the feed did not change.
+- **A contested run waits, and is not refused.** The earlier model had a hospital vote no unless the run fit beside all earlier open runs. But earlier runs can be free by reuse, or be refused elsewhere.
+  A burst of 500 equal shared runs at epsilon 1 would have lost 490 of them, although it costs 1.
+- **The hub does the arithmetic, and a vote only supplies what the report lacks:** a reason, the charge after reuse, and the exact use of the run's caps. So a hospital keeps no state for ballots,
+  and needs no list of earlier runs or holds. The use of a cap at the vote, plus the open charges when it was requested, bounds that use for good.
+- **A report never refuses a run.** It may precede a new year or a higher budget, so the hospital is asked.
+- **The replica decodes a budget lazily.** The plan had gateways extract a balance from each report. One decoding per report, and only when a run needs it, costs about as much and changes no record.
+- **Charges are counted, not rho.** Under zCDP a charge is the same share of the remaining budget as the run's rho is of the remaining rho, and no other debit raises that ratio.
+- **A paced run is checked as if any open one were debited last,** since each debit lowers the limit per run and the daily caps of all researchers.
+- **A run that passes a silent hospital is blocked there.** The first version just offered it. The hospital could then return and debit it before an earlier fit's rounds. Release 0.5 excluded the
+  hospital instead, which breaks the promise that it keeps its deadline.
+- **A vote waits for equal runs' verdicts.** Without that, a free repetition was refused in the milliseconds between the first run's result and its settlement.
+- **A failed call releases no hold.** Another call may share the fit. Only a fit that stops early releases its rounds.
+
+## Rejected
+
+- **Reported balances alone.** A whole burst sees the same balance.
+- **Debits as votes.** Two hospitals fill their escrow windows with different runs, and wait for each other.
+- **A fit that debits everything in round 1.** It would block the escrow window, and a power loss would reserve all of it.
+- **A check for every run in the client.** It costs every run a round trip and a commit, and keeps the leases.
+
+## What remains
+
+- A hospital that fails, revokes or lowers a limit after the admission still leaves an incomplete result.
+- A hold ends 15 s after a fit's last round, since its client may have died. A restore of the hub can lose it. The next round then gets a ballot, which leaves out a hospital that can no longer finish.
+- A resumed run gets no ballot, since hospitals may have paid for it. It counts as a hold for 15 s after the interruption.
+- A charge stops counting at the deadline, although a paused hospital may have a debit that it has not reported.
+- An import between a free quote and its run makes that run cost its full price.
