@@ -24,6 +24,9 @@ from tests.simulation.hospital_model import (
     compute_scan_seconds,
 )
 
+# The time of a part outside its scan. A worker's first part takes OVERHEAD_SECONDS.
+_PART_SECONDS = 0.0003
+
 
 class RoundHospital:
     """Has the interface of HospitalModel. A slowdown of math.inf makes a worker stuck."""
@@ -40,8 +43,11 @@ class RoundHospital:
             self.load_account(name, 0.0)
         self.compute_scan_seconds = compute_scan_seconds
         self.slowdowns = {}
-        # Return a further factor for each part's elapsed time, and a further wait.
-        self.draw_slowdown, self.draw_stall_seconds = lambda: 1, lambda: 0.0
+        # Return a further factor for each part's elapsed time, and a further wait of a worker that
+        # is busy for some seconds.
+        self.draw_slowdown, self.draw_stall_seconds = lambda: 1, lambda worker, seconds: 0.0
+        # A message's time between two replicas, and the time for sealing one run.
+        self.message_seconds = self.sealing_seconds = 0.0
         self.crashing_workers, self.refusing_replicas = set(), set()
         self.low_memory_workers = set()
         # The CPU time of compiling a statistic or a side task's plan, by Statistic or Work.
@@ -69,7 +75,10 @@ class RoundHospital:
         limits = tasks.PlanLimits(patient_seconds, **fields)
         terms, totals = evidence.derive_statistic_terms(account.terms), self.stored_evidence[""]
         own_account = evidence.EvidenceAccount(terms, lambda: self.day_count, totals.append)
-        return Statistic(limits, account, own_account, ScanCost.create_prior(segment_count))
+        accounts = account, own_account, self.accounts[evidence.MEASUREMENT_ACCOUNT_NAME]
+        return Statistic(
+            limits, *accounts, ScanCost.create_prior(segment_count, limits.segment_seconds)
+        )
 
     def submit_run(
         self,
@@ -133,6 +142,8 @@ class RoundHospital:
         if isinstance(task, tasks.ComputePartials):
             assert sorted(task.exact_parts) == [b"%4d" % n for n in range(len(task.exact_parts))]
             outcome = tasks.Computed(task.runs, b"", 0, 0)
+            seconds += self.sealing_seconds * len(task.runs)
+            seconds += 2 * self.message_seconds * (attempt.worker.replica != "a")
         else:
             seconds = self.compilation_seconds[attempt.side_task.works[0]]
             if seconds > task.max_compilation_seconds:
@@ -149,9 +160,10 @@ class RoundHospital:
                 worker = WorkerId(started.replica.name, index)
                 task = replace(scan.task, part_index=part_index)
                 seconds, outcome = self._execute_part(batch.statistic, task, worker, has_patient)
-                end_times[worker] += OVERHEAD_SECONDS + seconds + self.draw_stall_seconds()
+                end_times[worker] += _PART_SECONDS + seconds
                 outcomes[-1].append(outcome)
-        return max(end_times.values()), outcomes
+        durations = (s + self.draw_stall_seconds(worker, s) for worker, s in end_times.items())
+        return OVERHEAD_SECONDS - _PART_SECONDS + max(durations), outcomes
 
     def _execute_part(self, statistic, task, worker, has_patient):
         if worker in self.crashing_workers:
@@ -183,10 +195,12 @@ class RoundHospital:
         result = self.draw_result(started, elapsed_seconds, outcomes)
         sealing_counts = collections.Counter()
         for index, (scan, item) in enumerate(zip(started.call.scans, result.scans, strict=True)):
-            if len(item.exact_parts) == scan.task.part_count:
+            if scan.is_sealed and len(item.exact_parts) == scan.task.part_count:
                 result.scans[index] = ScanResult(scan.task.runs, cpu_seconds=item.cpu_seconds)
-                sealing_counts[scan.worker_indexes[0]] += 1
-        seconds = result.seconds + OVERHEAD_SECONDS * max(sealing_counts.values(), default=0)
+                sealing_counts[scan.worker_indexes[0]] += len(scan.task.runs)
+        seconds = result.seconds + 2 * self.message_seconds * (started.replica.name != "a")
+        if sealing_counts:
+            seconds += OVERHEAD_SECONDS + self.sealing_seconds * max(sealing_counts.values())
         replies = (item for parts in outcomes for item in parts if type(item) is tasks.Computed)
         self.scan_seconds += sum(item.wall_seconds for item in replies)
         self.held_seconds += seconds * started.replica.worker_count

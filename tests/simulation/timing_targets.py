@@ -5,6 +5,7 @@ log-likelihood ratio, or repeats the draws of a trial on the neighbouring datase
 """
 
 import abc
+import copy
 import dataclasses
 import functools
 import math
@@ -214,9 +215,8 @@ class Rounds(Target):
             seconds, parts = self.hospital.execute_round(started, has_patient)
             levels = range(len(call.thresholds) - 1, (level or 0) - 1, -1)
             draws = [(seconds, call.noise_scale * 2**n, call.thresholds[n]) for n in levels]
-            if level is not None:
-                scales = (scan.cpu_noise_scale * 2**level for scan in call.scans)
-                draws += [(s, w, 0.0) for s, w in zip(_get_cpu_sums(parts), scales, strict=True)]
+            scales = (scan.get_cpu_noise_scale(level) for scan in call.scans)
+            draws += [(s, w, 0.0) for s, w in zip(_get_cpu_sums(parts), scales, strict=True) if w]
             for draw, value in zip(draws, values, strict=True):
                 self.log_ratio += sign * _compute_gumbel_log_likelihood(*draw, value)
         return result
@@ -235,7 +235,9 @@ class Rounds(Target):
         batch = Batch([Work(task, researcher, 0.0)], statistic, 0.0)
         indexes = replica.list_workers()
         request = ScanRequest(batch, indexes, max(len(indexes) // copy_count, 1))
-        planned = build_round([request], replica, 0.0, replica.slowdown)
+        queue = copy.copy(self.hospital.scheduler.queue)
+        queue.now, queue.batches = 0.0, dict.fromkeys(range(copy_count))
+        planned = build_round([request], replica, queue)
         [scan], scale = planned.call.scans, planned.call.noise_scale
         count, margin_seconds = (
             len(scan.worker_indexes),

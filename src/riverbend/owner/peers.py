@@ -56,6 +56,10 @@ class Peers:
     on_status: Callable[[], None] = lambda: None
     _peers: dict[str, Peer] = field(default_factory=dict)
 
+    def is_leader(self) -> bool:
+        """Tell whether this replica leads the group."""
+        return self._replica.is_leader
+
     def list_peers(self) -> list[Peer]:
         """Return the current members other than this replica."""
         members, own_name = self._replica.members, self._config.name

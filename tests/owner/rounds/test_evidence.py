@@ -72,8 +72,10 @@ def test_no_history_spends_more_than_the_log_and_the_year_allow(name, seed):
         )
         stakes = []
         for _ in range(generator.randrange(60)):
-            fields = generator.choice([1, 5000]), 1.0, math.inf, generator.random() < 0.1
-            stakes.append(account.quote_stake(*fields))
+            if generator.random() < 0.1:
+                account.spend_evidence(charge := account.get_max_stake())
+                charged_evidence += charge
+            stakes.append(account.quote_stake(generator.choice([1, 5000]), 1.0, math.inf))
             account.open_stake(stakes[-1])
             if len(stakes) == 3:
                 level = generator.choice([0, 0, 0, 1, None])
@@ -86,7 +88,7 @@ def test_no_history_spends_more_than_the_log_and_the_year_allow(name, seed):
 def spend_rounds(account, count, overrun_level, run_count=1):
     """Return the last stake."""
     for _ in range(count):
-        account.open_stake(stake := account.quote_stake(run_count, 5e-6, math.inf, False))
+        account.open_stake(stake := account.quote_stake(run_count, 5e-6, math.inf))
         account.close_stake(stake, overrun_level)
     return stake
 
@@ -99,7 +101,7 @@ def test_overruns_spend_only_savings_which_then_recover(recovery):
     assert usual_stake.evidence > 50 * late_stake.evidence
     assert late_stake.deposit == usual_stake.deposit
     day_counts.append(7 * (recovery == "days"))
-    stake = spend_rounds(account, 2 if recovery == "days" else 10_000, None)
+    stake = spend_rounds(account, 2 if recovery == "days" else 20_000, None)
     assert stake.evidence == pytest.approx(usual_stake.evidence, rel=0.01)
 
 
@@ -109,15 +111,15 @@ def test_deposits_are_equal_all_year_even_if_every_round_overruns():
     account = evidence.EvidenceAccount(terms, lambda: day_counts[-1], totals.append)
     for index in range(366 * 40):
         day_counts.append(index / 40)
-        deposits.append(spend_rounds(account, 1, 0, run_count=50).deposit)
+        deposits.append(spend_rounds(account, 1, 0, run_count=130).deposit)
     assert min(deposits) == max(deposits)
-    assert account.spent_evidence > 0.5
-    # One entry for 2,000 runs a day would be 732,000.
+    assert account.spent_evidence > 0.47
+    # One entry for each round would be 14,640.
     assert len(totals) < 1500
 
 
 def test_log_covers_a_round_whose_leader_fails():
     totals = []
     account = evidence.EvidenceAccount(TERMS["rounds/ordinary"], float, totals.append)
-    account.open_stake(stake := account.quote_stake(1, 1e-4, math.inf, False))
+    account.open_stake(stake := account.quote_stake(1, 1e-4, math.inf))
     assert totals[0] >= stake.evidence

@@ -88,7 +88,8 @@ class Node:
             loop, slots = asyncio.get_running_loop(), self._state.slots
             loop.call_later(commit_seconds, lambda: slots.raise_slot(self.open_year, command))
 
-        fields = self._state, commit_command, self._workers, None, record_release, None
+        self._peers = peers = SimpleNamespace(is_leader=lambda: self._peers is peers)
+        fields = self._state, commit_command, self._workers, peers, record_release, None
         if self._design == "rounds":
             leader = round_dispatcher.RoundDispatcher(*fields, self._gate)
         else:
@@ -166,19 +167,13 @@ def test_return_that_commits_in_the_next_year_adds_nothing_to_it():
     assert run_in_simulated_time(read_spent_evidence()) == (0, 0)
 
 
-@pytest.mark.xfail(strict=True, reason="a round without a reply counts as an overrun")
-def test_round_that_was_never_sent_spends_no_evidence(monkeypatch):
-    monkeypatch.setattr(round_dispatcher._StoredTotal, "is_committed", lambda _: False)
-
-    async def measure_spent_evidence():
-        leader = Node("rounds", 1.0).create_leader()
-        statistic = leader.create_statistic(KEY, tasks.PlanLimits(0.2, 1))
-        task = tasks.ComputePartials(KEY.dataset, SNAPSHOT_ID, [Signed(b"", b"", b"")], bytes(32))
-        work = Work(task, "rika", get_time(), get_time() + 60, SNAPSHOT_ID)
-        leader.add_work(work, statistic)
-        await asyncio.sleep(0.5)
+def test_round_that_was_never_sent_spends_no_evidence():
+    async def read_spent_evidence():
+        node = Node("rounds")
+        leader, work = node.start_run(commit_seconds=0.3)
+        await asyncio.sleep(0.1)
         leader.cancel_work(work)
         await asyncio.sleep(1)
-        return statistic.account.spent_evidence
+        return node.read_spent_evidence()
 
-    assert run_in_simulated_time(measure_spent_evidence()) == pytest.approx(0, abs=1e-11)
+    assert run_in_simulated_time(read_spent_evidence()) == pytest.approx((0, 0), abs=1e-11)

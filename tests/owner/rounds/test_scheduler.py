@@ -16,7 +16,7 @@ from riverbend.owner.compute.rounds import noise
 from riverbend.system.errors import PermissionDeniedError
 from tests.simulation.hospital_model import SNAPSHOT_ID
 from tests.simulation.round_model import RoundHospital
-from tests.simulation.timing_year import SIZES, YearSimulation, get_p99
+from tests.simulation.timing_year import MACHINES, SIZES, YearSimulation, get_p99
 
 LIGHT_SECONDS, PAIRS_SECONDS = 5e-6, 0.276
 
@@ -51,7 +51,7 @@ def test_random_traffic_ends_and_every_round_has_noise_for_its_layout(seed):
         for item in items:
             item.placement = Placement(tuple(hospital.scheduler.queue.replicas))
             item.min_part_count = 1 + seed % 2
-    hospital.draw_stall_seconds = lambda: generator.expovariate(5) * (generator.random() < 0.02)
+    hospital.draw_stall_seconds = lambda *_: generator.expovariate(5) * (generator.random() < 0.02)
     works = []
     for index in range(200):
         seconds, parameters = generator.lognormvariate(-5, 2), b"%d" % generator.randrange(20)
@@ -81,6 +81,11 @@ def test_random_traffic_ends_and_every_round_has_noise_for_its_layout(seed):
             cpu_shift = shift * len(scan.worker_indexes)
             spent_evidence += invert_noise_scale(cpu_shift, scan.cpu_noise_scale)
         assert spent_evidence <= stake.evidence * (1 + 1e-9)
+        charges = [value for item, value in started.charges if item in hospital.accounts.values()]
+        measured = [scan for scan in started.call.scans if scan.measurement_scale]
+        for scan, charge in zip(measured, charges, strict=True):
+            cpu_shift = shift * len(scan.worker_indexes)
+            assert invert_noise_scale(cpu_shift, scan.measurement_scale) <= charge * (1 + 1e-9)
         pairs = zip(started.batches, started.call.scans, strict=True)
         uses = [(batch.statistic, index) for batch, scan in pairs for index in scan.worker_indexes]
         assert len(uses) == len(set(uses))
@@ -168,13 +173,17 @@ def test_sorted_pairs_fit_the_default_deadline_and_a_shorter_one_is_refused_at_o
     assert measure_wait(hospital, statistic, 0.5) < 28
     work = hospital.submit_run(statistic, 0.5, timeout_seconds=10)
     hospital.run_for(0.001)
-    assert 20 < hospital.releases[work][1].padded_seconds < 28
+    assert 17 < hospital.releases[work][1].padded_seconds < 19
 
 
 def test_estimate_that_refuses_runs_is_measured_again():
     hospital = RoundHospital()
-    statistic = create_known_statistic(hospital, 100)
-    statistic.cost.measurement_count = 1
+    statistic = hospital.create_statistic(LIGHT_SECONDS)
+    work = hospital.submit_run(statistic, 100, timeout_seconds=200)
+    hospital.run_for(200)
+    assert 30 < hospital.get_wait(work) < 200
+    assert measure_wait(hospital, statistic, 100, timeout_seconds=200) > 30
+    hospital.run_for(200)
     works = [hospital.submit_run(statistic, 0.01, timeout_seconds=20) for _ in range(5)]
     hospital.run_for(30)
     assert type(hospital.releases[works[0]][1]) is DeadlineError
@@ -273,10 +282,11 @@ def test_beyond_memory_each_window_is_read_once_for_all_queued_runs():
     assert [numbers for numbers, _ in windows] == [{0}, {1}, {2}]
 
 
-@pytest.mark.parametrize("slowdown", [1, 4], ids=["dedicated cores", "shared cores"])
-def test_fiftieth_burst_is_as_fast_as_the_first(slowdown):
-    simulation = YearSimulation("rounds", SIZES["small"], LIGHT_SECONDS, slowdown=slowdown)
-    waits = [get_p99(simulation.run_burst()) for _ in range(55)]
+@pytest.mark.parametrize("machines", MACHINES)
+def test_fiftieth_burst_is_as_fast_as_the_first(machines):
+    simulation = YearSimulation(SIZES["small"], LIGHT_SECONDS, machines)
+    # The last ten bursts repeat the runs of the first ten.
+    waits = [get_p99(simulation.run_burst(seed=index % 45)) for index in range(55)]
     assert statistics.median(waits[-10:]) < 1.2 * statistics.median(waits[:10])
 
 
@@ -288,4 +298,6 @@ def test_one_statistic_cannot_spend_more_than_its_own_limit():
         hospital.day_count = day_count
         for seconds in (0.001, 0.2) * 3:
             assert measure_wait(hospital, statistic, seconds) < 1
-    assert 0.1 < statistic.account.spent_evidence == statistic.own_account.spent_evidence < 0.126
+    spent_evidence = statistic.account.spent_evidence + statistic.measurement_account.spent_evidence
+    assert 0.1 < statistic.own_account.spent_evidence < 0.126
+    assert statistic.own_account.spent_evidence == pytest.approx(spent_evidence)

@@ -1,10 +1,12 @@
 """The call with which a leader has one node execute a round."""
 
+import math
 from typing import Annotated
 
 import msgspec
 
 from riverbend.owner.compute import tasks
+from riverbend.owner.compute.rounds.noise import LEVEL_FACTOR
 from riverbend.owner.state.commands import Candidate
 from riverbend.protocol.calls import Call
 from riverbend.protocol.encoding import Count
@@ -20,6 +22,16 @@ class Scan(msgspec.Struct, frozen=True, array_like=True):
     worker_indexes: Annotated[list[Count], msgspec.Meta(min_length=1)]
     # At level 0. Its noise has the level of the round's overrun.
     cpu_noise_scale: _Seconds
+    # If positive, its CPU time has noise of this scale instead, and is drawn in any case.
+    measurement_scale: _Seconds = 0.0
+    # False if the reply has exact values even for a scan of all parts.
+    is_sealed: bool = True
+
+    def get_cpu_noise_scale(self, overrun_level: int | None) -> float:
+        """Return the scale of the noise on its CPU time, or 0 if that is not drawn."""
+        if self.measurement_scale or overrun_level is None:
+            return self.measurement_scale
+        return self.cpu_noise_scale * math.pow(LEVEL_FACTOR, overrun_level)
 
     def __post_init__(self) -> None:
         if (end_index := self.task.part_index + len(self.worker_indexes)) > self.task.part_count:
@@ -35,7 +47,7 @@ class ScanResult(msgspec.Struct, frozen=True, array_like=True):
     candidates: list[Candidate] = []
     exact_parts: list[bytes] = []
     part_versions: list[bytes] = []
-    # The noised CPU time of its parts together, or 0 unless the round has overrun.
+    # The noised CPU time of its parts together, or 0 if none was drawn.
     cpu_seconds: _Seconds = 0.0
     # The result of encode_error.
     error: bytes = b""
@@ -60,6 +72,9 @@ class ExecuteRound(Call[RoundResult], frozen=True):
     noise_scale: _Seconds
     # By level, the time past which a draw is an overrun. The first is the padded duration.
     thresholds: Annotated[list[_Seconds], msgspec.Meta(min_length=1, max_length=MAX_LEVEL_COUNT)]
+    # The leader's estimate for the busiest worker, and the sensitivity. Only the trace reads them.
+    load_seconds: _Seconds = 0.0
+    sensitivity_seconds: _Seconds = 0.0
 
     def collect_worker_indexes(self) -> set[int]:
         """Return the workers that have a part."""

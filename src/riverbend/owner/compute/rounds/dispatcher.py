@@ -19,8 +19,8 @@ from riverbend.owner.compute.rounds.costs import ScanCost
 from riverbend.owner.compute.rounds.evidence import EvidenceAccount
 from riverbend.owner.compute.rounds.gate import RoundGate
 from riverbend.owner.compute.rounds.queue import Round, Statistic
+from riverbend.owner.compute.rounds.quotes import estimate_delay_seconds
 from riverbend.owner.compute.rounds.scheduler import RoundScheduler
-from riverbend.owner.compute.rounds.selection import estimate_delay_seconds
 from riverbend.owner.compute.rounds.side_tasks import SideAttempt
 from riverbend.protocol.encoding import encode
 from riverbend.system.errors import RiverbendError, UnavailableError
@@ -80,7 +80,12 @@ class RoundDispatcher(Dispatcher[Statistic]):
         name = evidence.choose_account_name(limits.patient_seconds)
         terms, digest = evidence.ACCOUNT_TERMS[name], key.code_digest.hex()
         pool_names = [f"{pool}/" for pool in MAX_POOL_EVIDENCE]
-        account = self._get_account(key, name, terms, pool_names, sum(MAX_POOL_EVIDENCE.values()))
+        account, measurement_account = (
+            self._get_account(
+                key, item, evidence.ACCOUNT_TERMS[item], pool_names, sum(MAX_POOL_EVIDENCE.values())
+            )
+            for item in (name, evidence.MEASUREMENT_ACCOUNT_NAME)
+        )
         terms = evidence.derive_statistic_terms(terms)
         own_account = self._get_account(
             key, f"rounds/{digest}", terms, [digest], terms.yearly_evidence
@@ -90,7 +95,8 @@ class RoundDispatcher(Dispatcher[Statistic]):
             limits,
             account,
             own_account,
-            ScanCost.create_prior(limits.segment_count),
+            measurement_account,
+            ScanCost.create_prior(limits.segment_count, limits.segment_seconds),
             byte_count * LOAD_SECONDS_PER_BYTE,
             # A replaced snapshot gets no placement, so its rounds load one segment each.
             min_part_count=max(limits.segment_count, 1),
@@ -126,7 +132,7 @@ class RoundDispatcher(Dispatcher[Statistic]):
 
     def clear_accounts(self) -> None:
         """See Dispatcher."""
-        self._accounts.clear()
+        self._accounts = weakref.WeakValueDictionary()
 
     def add_work(self, work: Work, statistic: Statistic | None) -> None:
         """See Dispatcher."""
@@ -150,7 +156,10 @@ class RoundDispatcher(Dispatcher[Statistic]):
     def estimate_run_seconds(self, statistic: Statistic) -> float:
         """See Dispatcher."""
         worker_count = self._scheduler.queue.count_workers()
-        return estimate_delay_seconds(statistic) + statistic.cost.seconds / worker_count
+        return (
+            estimate_delay_seconds(statistic, is_urgent=True)
+            + statistic.cost.seconds / worker_count
+        )
 
     def estimate_worker_seconds(self, statistic: Statistic) -> float:
         """See Dispatcher."""
@@ -181,16 +190,31 @@ class RoundDispatcher(Dispatcher[Statistic]):
 
         The log would otherwise merge them with the next leader's, and the return would erase those.
         """
-        totals = (self._returning_totals.get(account) for account in started.stakes)
         # A leader that loses its role cancels all runs before it applies another leader's entries.
         if has_waited and all(work.has_ended for work in started.list_works()):
-            error = UnavailableError("the runs ended before their stake was committed")
-            self._scheduler.finish_round(started, error, self._loop.time())
+            started.replica.round = None
+            self._return_when_committed(started, self._accounts)
             self._timer.schedule_soon()
-        elif all(total.is_committed() for total in totals if total):
+        elif self._is_committed(started):
             self._start_round(started)
         else:
             self._loop.call_later(_COMMIT_POLL_SECONDS, self._start_when_committed, started, True)
+
+    def _return_when_committed(self, unsent: Round, accounts: object) -> None:
+        """Return the stakes of a round that was never sent, unless this leadership ends first."""
+        if not self._peers.is_leader() or accounts is not self._accounts:
+            return
+        if not self._is_committed(unsent):
+            self._loop.call_later(
+                _COMMIT_POLL_SECONDS, self._return_when_committed, unsent, accounts
+            )
+            return
+        for account, stake in unsent.stakes.items():
+            account.close_stake(stake, None)
+
+    def _is_committed(self, started: Round) -> bool:
+        totals = (self._returning_totals.get(account) for account in started.stakes)
+        return all(total.is_committed() for total in totals if total)
 
     def _start_round(self, started: Round) -> None:
         if not (name := started.replica.name):

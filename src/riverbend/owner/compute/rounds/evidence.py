@@ -21,19 +21,20 @@ from riverbend.owner.compute.rounds.noise import (
 
 # The yearly limit for a patient who affects only one statistic.
 MAX_STATISTIC_EVIDENCE = 0.126
+# This account pays for the CPU times that improve estimates, and has no plans of its own.
+MEASUREMENT_ACCOUNT_NAME = "rounds/measurements"
 _YEAR_DAY_COUNT = 366
-# Deposits and savings are constant while the balance exceeds this share of the initial one.
-_USABLE_SHARE = 2 / 3
 # Without runs, the savings grow by this share of the accrual.
 _IDLE_ACCRUAL_SHARE = 3 / 4
 # A round stakes at most this share of the savings, and of what remains of the yearly limit.
 _MAX_STAKED_SHARE = 1 / 4
-# A round that has no use for this many of its deposits is faster without padding.
-_MIN_PADDED_DEPOSIT_COUNT = 6
-# A measuring round stakes at most this many of its deposits.
-_MEASURING_DEPOSIT_COUNT = 8
+# The sum of all waits is least if a stake grows with these powers of its sensitivity and deposits.
+_SENSITIVITY_EXPONENT, _DEPOSIT_EXPONENT = 2 / 3, 1 / 2
+# Stakes are constant while the savings exceed this share of their limit, so that a burst which
+# starts with full savings is no faster than the next.
+_AMPLE_SHARE = 1 / 3
 # Noise alone causes overruns that take at most this share of the deposits.
-_NOISE_OVERRUN_SHARE = 1 / 8
+_NOISE_OVERRUN_SHARE = 1 / 5
 # The log is given this share of the usable balance more than is needed, so that few rounds need an
 # entry. A new leader counts it as spent.
 _LEASE_SHARE = 1 / 64
@@ -47,24 +48,27 @@ class AccountTerms(NamedTuple):
     yearly_evidence: float
     # The share of that which has accrued when the year starts.
     initial_share: float
+    # Deposits and savings are constant while the balance exceeds this share of the initial one.
+    usable_share: float
     # The number of deposits that the usable balance pays for.
     deposit_count: float
     # The limit of the savings, as a share of the usable balance.
     savings_share: float
-    # A lone run of a plan with this patient_seconds stakes _MAX_STAKED_SHARE.
-    unit_patient_seconds: float
+    # A round with this sensitivity and one deposit stakes a twelfth of the full savings.
+    unit_sensitivity_seconds: float
     max_margin_scale_count: float
     # The log covers the stakes of running rounds, which a new leader counts as spent. If they are
     # too large to forfeit after every leader, each is taken off the log when its round ends.
     returns_stakes: bool = False
 
 
-# The yearly limits add up to (4.4, 1e-5)-DP. The first account accrues the deposits of 2,000 runs
-# a day, and under a higher load they can shrink. The last lets sorted pairs meet a 30 s deadline.
+# The yearly limits add up to (4.4, 1e-5)-DP. The first account starts with the deposits of 50
+# bursts of 400 runs, and accrues those of one a day. Deposits shrink only if more is really spent.
 ACCOUNT_TERMS = {
-    "rounds/ordinary": AccountTerms(128e-6, 0.55, 30 / 396, 40_000, 1 / 4, 128e-6, 11),
-    "rounds/wide": AccountTerms(0.012, 0.17, 30 / 396, 20_000, 1, 0.002, 11),
-    "rounds/widest": AccountTerms(math.inf, 0.13, 3 / 4, 70_000, 1, 0.2, 8.5, True),
+    "rounds/ordinary": AccountTerms(256e-6, 0.54, 1 / 6, 1 / 4, 90_000, 1 / 2, 150e-6, 12),
+    "rounds/wide": AccountTerms(0.012, 0.12, 1 / 3, 1 / 2, 160_000, 1, 300e-6, 12),
+    "rounds/widest": AccountTerms(math.inf, 0.13, 3 / 4, 2 / 3, 70_000, 1, 0.04, 8.5, True),
+    MEASUREMENT_ACCOUNT_NAME: AccountTerms(0, 0.06, 1 / 4, 1, 1000, 0, 1, 0),
 }
 
 
@@ -114,32 +118,42 @@ class EvidenceAccount:
         self.spent_evidence = self._stored_evidence = spent_evidence
         self._get_day_count, self._store_evidence = get_day_count, store_evidence
         self._staked_evidence = 0.0
-        self._savings = terms.savings_share * self._get_usable_balance()
+        # Counts the stakes that have been closed.
+        self.change_count = 0
+        self._savings = self._get_max_savings()
         self._refill_day_count = get_day_count()
 
-    def quote_stake(
-        self, run_count: int, patient_seconds: float, max_evidence: float, is_measuring: bool
-    ) -> Stake:
-        """Return the stake of a round of run_count distinct runs that started now.
+    def quote_deposits(self, deposit_count: float) -> float:
+        """Return the evidence of that many deposits."""
+        share = deposit_count / (self.terms.deposit_count + deposit_count)
+        return min(share * self._get_usable_balance(), self.get_max_stake())
 
-        The round has no use for more than max_evidence. A measuring one is not padded.
-        """
-        terms = self.terms
-        limit = min(_MAX_STAKED_SHARE * self._get_unspent_evidence(), MAX_DRAW_EVIDENCE)
-        share = run_count / (terms.deposit_count + run_count)
-        deposit = min(share * self._get_usable_balance(), limit)
-        if max_evidence < _MIN_PADDED_DEPOSIT_COUNT * deposit:
-            return Stake(deposit, deposit)
-        # The sum of all margins is least if stakes are proportional to patient_seconds**(2/3).
-        share = min(run_count * math.pow(patient_seconds / terms.unit_patient_seconds, 2 / 3), 1)
-        evidence = deposit + _MAX_STAKED_SHARE * share * max(self._savings, 0)
-        evidence = min(evidence, max_evidence, limit)
-        if is_measuring:
-            return Stake(min(evidence, _MEASURING_DEPOSIT_COUNT * deposit), deposit)
+    def get_max_stake(self) -> float:
+        """Return the most evidence that one draw may spend now."""
+        return min(_MAX_STAKED_SHARE * self._get_unspent_evidence(), MAX_DRAW_EVIDENCE)
+
+    def quote_stake(
+        self, deposit_count: float, sensitivity_seconds: float, max_evidence: float
+    ) -> Stake:
+        """Return the stake of a padded round that has no use for more than max_evidence."""
+        terms, deposit = self.terms, self.quote_deposits(deposit_count)
+        share = math.pow(
+            sensitivity_seconds / terms.unit_sensitivity_seconds, _SENSITIVITY_EXPONENT
+        )
+        share *= math.pow(deposit_count, _DEPOSIT_EXPONENT)
+        savings = max(self._savings, 0)
+        savings = min(share * min(savings, _AMPLE_SHARE * self._get_max_savings()), savings)
+        evidence = deposit + _MAX_STAKED_SHARE * savings
+        evidence = max(min(evidence, max_evidence, self.get_max_stake()), deposit)
         scale_count = math.log(NOISE_SHIFT * evidence / deposit / _NOISE_OVERRUN_SHARE)
         # An overrun at the widest level spends less than the deposit.
         level_count = 2 + int(math.log(evidence / deposit, LEVEL_FACTOR**2))
         return Stake(evidence, deposit, min(scale_count, terms.max_margin_scale_count), level_count)
+
+    def spend_evidence(self, evidence: float) -> None:
+        """Charge up to get_max_stake() to the balance, for a draw that is shown in any case."""
+        self.spent_evidence += evidence
+        self._update_log()
 
     def open_stake(self, stake: Stake) -> None:
         """Set aside the last result of quote_stake."""
@@ -155,12 +169,13 @@ class EvidenceAccount:
         )
         self._staked_evidence -= stake.evidence
         self.spent_evidence += charge
+        self.change_count += 1
         self._update_log()
         year_share = (day_count - self._refill_day_count) / _YEAR_DAY_COUNT
         accrual = terms.yearly_evidence * (1 - terms.initial_share) * year_share
         savings = self._savings + stake.evidence - charge
         savings += max(_IDLE_ACCRUAL_SHARE * accrual - stake.deposit, 0)
-        self._savings = min(savings, terms.savings_share * self._get_usable_balance())
+        self._savings = min(savings, self._get_max_savings())
         self._refill_day_count = day_count
 
     def _update_log(self) -> None:
@@ -171,6 +186,9 @@ class EvidenceAccount:
             balance = min(self._get_usable_balance(), self._get_unspent_evidence())
             self._stored_evidence = evidence + _LEASE_SHARE * balance
             self._store_evidence(self._stored_evidence)
+
+    def _get_max_savings(self) -> float:
+        return self.terms.savings_share * self._get_usable_balance()
 
     def _get_unspent_evidence(self) -> float:
         # The log rounds each total up to a multiple of 1e-12, so it can reach the limit.
@@ -183,4 +201,4 @@ class EvidenceAccount:
         balance = terms.yearly_evidence * accrued_share - self.spent_evidence
         # After a leader whose clock was ahead, more may be spent than has accrued by this one's.
         balance = max(balance, self._get_unspent_evidence() * terms.initial_share / 64)
-        return min(balance, terms.yearly_evidence * terms.initial_share * _USABLE_SHARE)
+        return min(balance, terms.yearly_evidence * terms.initial_share * terms.usable_share)

@@ -22,12 +22,18 @@ class Failures:
     failed_replicas: frozenset[str] = frozenset()
     # The limit of the next compilation.
     compilation_seconds: float = COMPILATION_SECONDS[0]
+    # The least CPU limit of the next scan.
+    min_cpu_seconds: float = 0.0
     # Whether a large plan has failed on a worker other than the first, whose memory shrinks last.
     needs_first_worker: bool = False
 
     def has_slow_compilation(self) -> bool:
         """Tell whether the next attempt may compile for seconds."""
         return self.compilation_seconds > COMPILATION_SECONDS[0]
+
+    def get_extra_seconds(self) -> float:
+        """Return for how long past its estimate the next scan may compile, or run uninterrupted."""
+        return self.compilation_seconds * self.has_slow_compilation() + self.min_cpu_seconds
 
     def record_error(
         self, error: RiverbendError, task: tasks.Task, replica: str, readers: Iterable[str]

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.rounds.calls import ExecuteRound, RoundResult, Scan, ScanResult
-from riverbend.owner.compute.rounds.noise import LEVEL_FACTOR, add_noise, draw_overrun
+from riverbend.owner.compute.rounds.noise import add_noise, draw_overrun
 from riverbend.owner.compute.supervisor import WorkerSupervisor
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import decode
@@ -47,8 +47,7 @@ def draw_result(
             continue
         replies = [item for item in parts if isinstance(item, tasks.Computed)]
         cpu_seconds = 0.0
-        if level is not None:
-            noise_scale = scan.cpu_noise_scale * LEVEL_FACTOR**level
+        if noise_scale := scan.get_cpu_noise_scale(level):
             cpu_seconds = add_noise(sum(map(_get_cpu_seconds, replies)), noise_scale, generator)
         # Noise is positive, so this holds for every scan that a worker has interrupted.
         may_be_interrupted = seconds >= scan.task.timeout_seconds or (
@@ -112,7 +111,7 @@ class RoundGate:
         """Replace the exact values of each scan of all parts with its candidates."""
         groups: dict[int, list[tuple[int, tasks.ComputePartials]]] = {}
         for index, (scan, result) in enumerate(zip(scans, results, strict=True)):
-            if len(result.exact_parts) == scan.task.part_count:
+            if scan.is_sealed and len(result.exact_parts) == scan.task.part_count:
                 task = build_sealing_task(scan.task, result.exact_parts, result.part_versions)
                 groups[index] = [(scan.worker_indexes[0], task)]
         for index, [item] in zip(groups, await self._run_tasks([*groups.values()]), strict=True):
@@ -183,6 +182,9 @@ def _record_scans(
         held_worker_count=len(call.collect_worker_indexes()),
         cpu_seconds=sum(map(_get_cpu_seconds, replies)),
         scan_seconds=sum(item.wall_seconds for item in replies),
+        part_count=sum(len(scan.worker_indexes) for scan in call.scans),
+        load_seconds=call.load_seconds,
+        sensitivity_seconds=call.sensitivity_seconds,
         noise_scale=call.noise_scale,
         padded_seconds=call.thresholds[0],
         overrun_level=-1 if result.overrun_level is None else result.overrun_level,

@@ -27,6 +27,11 @@ def compute_noise_scale(sensitivity_seconds: float, evidence: float) -> float:
     return sensitivity_seconds * (1 / math.sqrt(evidence) + 2.5)
 
 
+def compute_draw_evidence(sensitivity_seconds: float, noise_scale: float) -> float:
+    """Return the inverse of compute_noise_scale, but at most MAX_DRAW_EVIDENCE."""
+    return max(noise_scale / sensitivity_seconds - 2.5, MAX_DRAW_EVIDENCE**-0.5) ** -2
+
+
 def compute_level_evidence(evidence: float, level: int) -> float:
     """Return what an overrun at level spends, if one at level 0 spends evidence."""
     return evidence / math.pow(LEVEL_FACTOR, 2 * level)

@@ -17,6 +17,13 @@ from riverbend.owner.compute.rounds.failures import Failures
 
 # A researcher's runs start in arrival order while she uses less than this share of the workers.
 _FAIR_SHARE = 3 / 4
+# A round that takes longer leaves a replica to shorter ones, and equal runs join it.
+LONG_ROUND_SECONDS = 0.4
+# The time for noising and sealing a run, and each of its values.
+_RUN_SEALING_SECONDS, _VALUE_SEALING_SECONDS = 0.0005, 3e-6
+# A run has a deposit for each pending run to this power, up to this many. A margin then delays not
+# only its own runs, and busy cores cause more overruns.
+_PRESSURE_EXPONENT, _MAX_DEPOSIT_COUNT = 1.5, 12
 
 
 @dataclass(slots=True, eq=False)
@@ -27,6 +34,8 @@ class Statistic:
     # That of the dataset's plans with a similar patient_seconds, and that of its code alone.
     account: EvidenceAccount
     own_account: EvidenceAccount
+    # That of the dataset's measurements.
+    measurement_account: EvidenceAccount
     cost: ScanCost
     # The padded time of loading all its arrays.
     load_seconds: float = 0.0
@@ -39,6 +48,10 @@ class Statistic:
     plan_generation: int = 0
     # The workers that have scanned it, and so have its plan.
     used_workers: set[WorkerId] = field(default_factory=set)
+    # The results of estimate_delay_seconds, each after the account's change_count at that time.
+    delays: dict[bool, tuple[int, float]] = field(default_factory=dict)
+    # The started batches that no node seals, by the parameters of each of their runs.
+    long_batches: dict[bytes, "Batch"] = field(default_factory=dict)
 
     def count_windows(self) -> int:
         """Return the least number of rounds in which each reads one replica's loaded arrays."""
@@ -48,6 +61,14 @@ class Statistic:
     def get_window_load_seconds(self) -> float:
         """Return the padded time for which one of those rounds may load arrays."""
         return self.load_seconds / self.count_windows() * (self.min_part_count > 1)
+
+    def get_max_part_count(self) -> float:
+        """Return how many parts can have rows. Those of a compiled plan are whole segments."""
+        return self.limits.max_part_count or math.inf
+
+    def get_sealing_seconds(self) -> float:
+        """Return the time for noising and sealing one run."""
+        return _RUN_SEALING_SECONDS + _VALUE_SEALING_SECONDS * self.limits.value_count
 
     @property
     def is_wide(self) -> bool:
@@ -77,14 +98,18 @@ class Batch:
     pending_parts: set[int] = field(default_factory=set)
     # By the index of each finished part, its exact values and their engine's version.
     exact_parts: dict[int, tuple[bytes, bytes]] = field(default_factory=dict)
+    # If False, its exact values come to the leader, and equal runs that arrive later use them.
+    is_sealed_by_node: bool = True
+    late_works: list[Work] = field(default_factory=list)
 
     def is_needed(self) -> bool:
         """Tell whether any caller still waits for the batch."""
-        return not all(work.has_ended for work in self.works)
+        return not all(work.has_ended for works in (self.works, self.late_works) for work in works)
 
     def estimate_seconds(self) -> float:
-        """Return the CPU time of all its parts."""
-        return self.statistic.cost.seconds * weigh_runs(self.run_count)
+        """Return the CPU time of all its parts, and of sealing its runs."""
+        seconds = self.statistic.cost.seconds * weigh_runs(self.run_count)
+        return seconds + self.statistic.get_sealing_seconds() * len(self.works)
 
     def build_task(self) -> tasks.ComputePartials:
         """Return a task with all its runs."""
@@ -107,6 +132,8 @@ class Round:
     batches: list[Batch]
     # By account, with that of the dataset first.
     stakes: dict[EvidenceAccount, Stake]
+    # The evidence of its measurements, by account.
+    charges: list[tuple[EvidenceAccount, float]]
     worker_indexes: set[int]
     start_time: float
     # The estimated CPU time of its busiest worker, and the expected time until its reply.
@@ -119,7 +146,7 @@ class Round:
 
     def list_works(self) -> list[Work]:
         """Return its runs."""
-        return [work for batch in self.batches for work in batch.works]
+        return [work for batch in self.batches for work in (*batch.works, *batch.late_works)]
 
     def get_seconds(self, now: float) -> float:
         """Return how long it is expected to take, or has taken if that is longer."""
@@ -150,6 +177,8 @@ class Replica:
     side_task_workers: set[int] = field(default_factory=set)
     # Its elapsed time per estimated second, which includes waits for a core.
     slowdown: float = 1.0
+    # Widens the least noise of its rounds while many of them overrun.
+    scale_factor: float = 1.0
     # It gets no work before this time, after it has lost some.
     ready_time: float = -math.inf
     # Its next round waits for its sealing tasks until this time, so that it has all workers.
@@ -159,6 +188,12 @@ class Replica:
         """Tell whether it runs and has the snapshot of work."""
         has_snapshot = not work.snapshot_id or work.snapshot_id in self.snapshot_ids
         return has_snapshot and self.worker_count > 0
+
+    def get_wait_seconds(self, now: float) -> float:
+        """Return in how long it will be free. A late round is likely to take as much longer."""
+        if not self.round:
+            return max(self.ready_time - now, 0.0)
+        return abs(self.round.start_time + self.round.expected_seconds - now)
 
     def list_workers(self, min_memory_bytes: int = 0) -> list[int]:
         """Return the indexes of the workers with that much memory."""
@@ -196,6 +231,16 @@ class RunQueue:
         """Return the number of the hospital's workers, but at least 1."""
         return max(sum(replica.worker_count for replica in self.replicas.values()), 1)
 
+    def get_min_slowdown(self) -> float:
+        """Return the slowdown of the fastest running replica."""
+        replicas = self.replicas.values()
+        return min((item.slowdown for item in replicas if item.worker_count), default=1.0)
+
+    def count_run_deposits(self) -> float:
+        """Return how many deposits a run has that starts now."""
+        run_count = len(self.batches) + sum(len(item.batches) for item in self.list_rounds())
+        return min(math.pow(max(run_count, 1), _PRESSURE_EXPONENT), _MAX_DEPOSIT_COUNT)
+
     def list_rounds(self) -> list[Round]:
         """Return the running rounds."""
         return [replica.round for replica in self.replicas.values() if replica.round]
@@ -220,10 +265,9 @@ class RunQueue:
             start_times[batch] = start_time
         return sorted(start_times, key=start_times.__getitem__)
 
-    def charge_researchers(self, started: Round) -> None:
-        """Divide the time for which a round holds its node among its runs, by their estimates."""
-        seconds = started.expected_seconds * started.replica.worker_count
-        seconds /= _FAIR_SHARE * self.count_workers()
+    def charge_researchers(self, started: Round, seconds: float) -> None:
+        """Divide seconds for which a round holds its node among its runs, by their estimates."""
+        seconds *= started.replica.worker_count / (_FAIR_SHARE * self.count_workers())
         weights = [
             1e-3 + batch.estimate_seconds() * len(scan.worker_indexes) / batch.part_count
             for batch, scan in zip(started.batches, started.call.scans, strict=True)

@@ -1,5 +1,6 @@
 """Turns a round's stake and estimate into its noise scale and thresholds."""
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -8,17 +9,36 @@ from riverbend.owner.compute.rounds.evidence import Stake
 from riverbend.owner.compute.rounds.noise import LEVEL_FACTOR, MEAN_SCALE_COUNT, compute_noise_scale
 from riverbend.owner.compute.rounds.queue import Statistic
 
-# A padded duration is this many times the estimate, plus the margin.
-_PADDING_FACTOR = 1.05
-# The noise scale is at least this, plus these shares of the estimate and of the expected waits for
-# a core. Narrower noise would only make the overruns that jitter causes costlier.
-_MIN_SCALE_SECONDS, _MIN_SCALE_SHARE, _WAIT_SCALE_SHARE = 0.0005, 0.02, 0.25
+# A padded duration is this many times the estimate, plus this many deviations, plus the margin.
+_PADDING_FACTOR, _DEVIATION_COUNT = 1.05, 0.5
+# The noise scale is at least this, plus these shares of the estimate, of its deviation and of the
+# expected waits for a core. Narrower noise would only make the overruns that they cause costlier.
+_MIN_SCALE_SECONDS, _LOAD_SCALE_SHARE, _DEVIATION_SCALE_SHARE = 0.0008, 0.01, 0.1
+_WAIT_SCALE_SHARE = 0.2
 # Each level's margin has this many more of its scales than the one below, and at most this scale.
-_LEVEL_MARGIN_SCALE_COUNT, _MAX_LEVEL_SCALE_SECONDS = 0.7, 0.5
+_LEVEL_MARGIN_SCALE_COUNT, _MAX_LEVEL_SCALE_SECONDS = 2, 0.5
 # A replica's slowdown counts as waits only beyond this, since rare stalls alone cause that.
-_IGNORED_SLOWDOWN = 1.5
-# The share of a stake that pays for the scans' CPU times: usually, and if an estimate needs them.
-_CPU_SHARE, _MEASURING_CPU_SHARE = 1 / 8, 1 / 2
+_IGNORED_SLOWDOWN = 1.3
+# The share of a stake that pays for the scans' CPU times, which an overrun shows.
+_CPU_SHARE = 1 / 12
+# To meet a deadline a margin shrinks to this many scales, which noise exceeds in 9% of the rounds.
+_MIN_MARGIN_SCALE_COUNT = 6
+
+
+class Demand(NamedTuple):
+    """What a round's noise has to cover."""
+
+    # The deposits of its runs.
+    deposit_count: float
+    sensitivity_seconds: float
+    # The CPU time of its busiest worker, and the uncertainty of that.
+    load_seconds: float
+    deviation_seconds: float = 0.0
+    # Those of its replica.
+    slowdown: float = 1.0
+    scale_factor: float = 1.0
+    # The time until its first deadline.
+    max_seconds: float = math.inf
 
 
 class Quote(NamedTuple):
@@ -26,44 +46,61 @@ class Quote(NamedTuple):
 
     stake: Stake
     noise_scale: float
-    # The padded duration and the part of it that is the margin. Both are 0 if it is not padded.
+    # The padded duration, which is 0 if the round is not padded.
     min_seconds: float
-    margin_seconds: float
-    # The part of the stake that remains for CPU times.
-    cpu_evidence: float
     expected_seconds: float
+
+    def get_cpu_evidence(self) -> float:
+        """Return the part of the stake that noise_scale leaves for CPU times."""
+        return self.stake.evidence * _CPU_SHARE
 
     def list_thresholds(self) -> list[float]:
         """Return ExecuteRound.thresholds."""
-        seconds, thresholds = self.min_seconds - self.margin_seconds, [self.min_seconds]
+        scale_count, thresholds = self.stake.margin_scale_count, [self.min_seconds]
+        seconds = self.min_seconds - scale_count * self.noise_scale
         for level in range(1, min(self.stake.level_count, MAX_LEVEL_COUNT)):
             if (scale := self.noise_scale * LEVEL_FACTOR**level) <= _MAX_LEVEL_SCALE_SECONDS:
-                count = self.stake.margin_scale_count + _LEVEL_MARGIN_SCALE_COUNT * level
+                count = scale_count + _LEVEL_MARGIN_SCALE_COUNT * level
                 thresholds.append(seconds + count * scale)
         return thresholds
 
 
-def quote_round(
-    statistics: Sequence[Statistic],
-    run_count: int,
-    sensitivity_seconds: float,
-    load_seconds: float,
-    slowdown: float = 1.0,
-    is_measuring: bool = False,
-) -> Quote:
-    """Return the noise for run_count distinct runs, whose busiest worker needs load_seconds."""
+def quote_round(statistics: Sequence[Statistic], demand: Demand) -> Quote:
+    """Return the faster of a padded round, and an unpadded one that spends just its deposits."""
+    deposit_count, shift, load_seconds, deviation_seconds, slowdown, factor, max_seconds = demand
     wait_seconds = load_seconds * max(slowdown - _IGNORED_SLOWDOWN, 0)
-    min_scale = (
-        _MIN_SCALE_SECONDS + _MIN_SCALE_SHARE * load_seconds + _WAIT_SCALE_SHARE * wait_seconds
-    )
-    max_evidence = (sensitivity_seconds / min_scale) ** 2
+    min_scale = _MIN_SCALE_SECONDS + _LOAD_SCALE_SHARE * load_seconds
+    min_scale += _DEVIATION_SCALE_SHARE * deviation_seconds + _WAIT_SCALE_SHARE * wait_seconds
     load_seconds += wait_seconds
-    fields = run_count, statistics[0].limits.patient_seconds, max_evidence, is_measuring
+    seconds = _PADDING_FACTOR * load_seconds + _DEVIATION_COUNT * deviation_seconds
     accounts = statistics[0].account, *(item.own_account for item in statistics)
-    stake = min(account.quote_stake(*fields) for account in accounts)
-    cpu_evidence = stake.evidence * (_MEASURING_CPU_SHARE if is_measuring else _CPU_SHARE)
-    scale = compute_noise_scale(sensitivity_seconds, stake.evidence - cpu_evidence)
-    margin_seconds = stake.margin_scale_count * scale
-    min_seconds = _PADDING_FACTOR * load_seconds + margin_seconds if margin_seconds else 0.0
-    expected_seconds = max(min_seconds, load_seconds + MEAN_SCALE_COUNT * scale)
-    return Quote(stake, scale, min_seconds, margin_seconds, cpu_evidence, expected_seconds)
+    for is_urgent in (False, True):
+        fields = (
+            deposit_count,
+            math.inf if is_urgent else shift,
+            (shift / (factor * min_scale)) ** 2,
+        )
+        stake = min(account.quote_stake(*fields) for account in accounts)
+        scale = compute_noise_scale(shift, stake.evidence * (1 - _CPU_SHARE))
+        count = stake.margin_scale_count
+        if seconds + count * scale <= max_seconds:
+            break
+    else:
+        count = min(count, max((max_seconds - seconds) / scale, _MIN_MARGIN_SCALE_COUNT))
+        stake = stake._replace(margin_scale_count=count)
+    wide_scale = compute_noise_scale(shift, stake.deposit * (1 - _CPU_SHARE))
+    unpadded_seconds = load_seconds + MEAN_SCALE_COUNT * wide_scale
+    if unpadded_seconds < (seconds := seconds + count * scale):
+        return Quote(Stake(stake.deposit, stake.deposit), wide_scale, 0.0, unpadded_seconds)
+    return Quote(stake, scale, seconds, seconds)
+
+
+def estimate_delay_seconds(statistic: Statistic, is_urgent: bool = False) -> float:
+    """Return the expected time of a lone run whose scan takes no time, or else its least time."""
+    change_count, seconds = statistic.delays.get(is_urgent, (-1, 0.0))
+    if change_count != statistic.account.change_count:
+        max_seconds = 0.0 if is_urgent else math.inf
+        demand = Demand(1, statistic.limits.patient_seconds, 0.0, max_seconds=max_seconds)
+        seconds = quote_round([statistic], demand).expected_seconds
+        statistic.delays[is_urgent] = statistic.account.change_count, seconds
+    return seconds

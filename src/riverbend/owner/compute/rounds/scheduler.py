@@ -7,12 +7,14 @@ import math
 import statistics
 from collections.abc import Mapping, Sequence
 
+from msgspec.structs import replace
+
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.deadlines import DeadlineError
 from riverbend.owner.compute.jobs import Release, Work, WorkerId
 from riverbend.owner.compute.memory_shares import ORDINARY_PLAN_BYTES
 from riverbend.owner.compute.rounds.calls import RoundResult, Scan, ScanResult
-from riverbend.owner.compute.rounds.costs import update_slowdown, weigh_runs
+from riverbend.owner.compute.rounds.costs import update_scale_factor, update_slowdown, weigh_runs
 from riverbend.owner.compute.rounds.failures import LOSS_BACKOFF_SECONDS
 from riverbend.owner.compute.rounds.gate import build_sealing_task
 from riverbend.owner.compute.rounds.layout import PART_OVERHEAD_SECONDS, build_round
@@ -21,12 +23,18 @@ from riverbend.owner.compute.rounds.noise import (
     LEVEL_FACTOR,
     MEAN_SCALE_COUNT,
 )
-from riverbend.owner.compute.rounds.queue import Batch, Replica, Round, RunQueue, Statistic
-from riverbend.owner.compute.rounds.selection import (
+from riverbend.owner.compute.rounds.queue import (
     LONG_ROUND_SECONDS,
+    Batch,
+    Replica,
+    Round,
+    RunQueue,
+    Statistic,
+)
+from riverbend.owner.compute.rounds.quotes import estimate_delay_seconds
+from riverbend.owner.compute.rounds.selection import (
     RoundSelector,
     check_deadline,
-    estimate_delay_seconds,
 )
 from riverbend.owner.compute.rounds.side_tasks import SideAttempt, SideTask, SideTasks
 from riverbend.system.errors import RiverbendError, UnavailableError
@@ -38,6 +46,10 @@ _SLOW_REPLICA_FACTOR = 2
 _ORDINARY_MEMORY_SECONDS = 3600.0
 # Far longer runs leave a replica to the others, and delay a typical run by less than their time.
 _MAX_MEDIAN_MULTIPLE = 4
+# Noise exceeds its mean by this many scales once in 5,000 draws.
+_MAX_NOISE_SCALE_COUNT = 8
+# The CPU limit of an interrupted run grows at least by this factor.
+_CPU_LIMIT_GROWTH = 4
 
 Effect = Round | SideAttempt | Release
 
@@ -75,7 +87,8 @@ class RoundScheduler:
         except DeadlineError as error:
             self.queue.release_works([work], [error])
             return
-        self.queue.batches[Batch([work], statistic, work.arrival_time)] = None
+        if not _join_long_batch(work, statistic):
+            self.queue.batches[Batch([work], statistic, work.arrival_time)] = None
         if not statistic.is_wide:
             self._ordinary_run_time = work.arrival_time
 
@@ -128,8 +141,12 @@ class RoundScheduler:
                 self._fail_scan(ended.replica, batch, scan, outcome)
             return
         factor = LEVEL_FACTOR ** (level or 0)
+        if (seconds := now - ended.start_time - ended.expected_seconds) > 0:
+            self.queue.charge_researchers(ended, seconds)
         # A wide plan's estimate is too rough to say anything about ordinary rounds.
         is_rough = ended.batches[0].statistic.is_wide and self._has_ordinary_runs()
+        has_overrun = level is not None and call.thresholds[0] > 0
+        ended.replica.scale_factor = update_scale_factor(ended.replica.scale_factor, has_overrun)
         if ended.is_predictable and not is_rough:
             seconds = outcome.seconds - MEAN_SCALE_COUNT * call.noise_scale * factor
             ended.replica.slowdown = update_slowdown(
@@ -142,7 +159,7 @@ class RoundScheduler:
             if result.error:
                 self._fail_scan(ended.replica, batch, scan, decode_error(result.error))
             else:
-                _update_cost(batch, scan, result, scan.cpu_noise_scale * factor)
+                _update_cost(batch, scan, result, scan.get_cpu_noise_scale(level))
                 self._finish_scan(ended.replica, batch, scan, result)
 
     def get_queue_age_seconds(self, now: float) -> float:
@@ -155,7 +172,7 @@ class RoundScheduler:
 
     def estimate_worker_seconds(self, statistic: Statistic) -> float:
         """Return for how long one more run of a backlog holds a worker. All inputs are noised."""
-        seconds = statistic.cost.seconds + PART_OVERHEAD_SECONDS
+        seconds = statistic.cost.seconds + PART_OVERHEAD_SECONDS + statistic.get_sealing_seconds()
         # The noise of ordinary runs grows far less than their number.
         return seconds + estimate_delay_seconds(statistic) / (1 if statistic.is_wide else 8)
 
@@ -171,8 +188,7 @@ class RoundScheduler:
             durations += [seconds / len(items)] * len(items)
         max_seconds = _MAX_MEDIAN_MULTIPLE * statistics.median(durations or [0])
         seconds = sum(min(duration, max_seconds) for duration in durations)
-        slowdown = min((item.slowdown for item in self.queue.replicas.values()), default=1.0)
-        return len(durations), seconds * slowdown / self.queue.count_workers()
+        return len(durations), seconds * self.queue.get_min_slowdown() / self.queue.count_workers()
 
     def get_stall_seconds(self, now: float) -> float:
         """Return how long work has been pending, past any expected time, without progress."""
@@ -193,7 +209,7 @@ class RoundScheduler:
         live = [replica for replica in queue.replicas.values() if replica.worker_count]
         if not queue.batches or not live:
             return started
-        min_slowdown = min(replica.slowdown for replica in live)
+        min_slowdown = queue.get_min_slowdown()
         idle = [
             replica
             for replica in live
@@ -203,18 +219,24 @@ class RoundScheduler:
         ]
         idle.sort(key=lambda replica: replica.slowdown > _SLOW_REPLICA_FACTOR * min_slowdown)
         has_ordinary_runs = self._has_ordinary_runs()
-        for index, replica in enumerate(idle):
+        for replica in idle:
             wide_count = sum(item.batches[0].statistic.is_wide for item in queue.list_rounds())
             may_take_wide_plan = not has_ordinary_runs or wide_count < max(len(live) - 1, 1)
-            selector = RoundSelector(queue, replica, -(-len(queue.batches) // (len(idle) - index)))
-            if queue.batches and (requests := selector.select_requests(may_take_wide_plan)):
-                replica.round = new = build_round(requests, replica, queue.now, min_slowdown)
+            if not queue.batches:
+                break
+            if requests := RoundSelector(queue, replica).select_requests(may_take_wide_plan):
+                replica.round = new = build_round(requests, replica, queue)
                 for account, stake in new.stakes.items():
                     account.open_stake(stake)
+                for account, evidence in new.charges:
+                    account.spend_evidence(evidence)
                 for batch in new.batches:
                     if not batch.pending_parts:
                         del queue.batches[batch]
-                queue.charge_researchers(new)
+                    if not batch.is_sealed_by_node:
+                        parameters = (work.parameters for work in batch.works)
+                        batch.statistic.long_batches |= dict.fromkeys(parameters, batch)
+                queue.charge_researchers(new, new.expected_seconds)
                 queue.has_passed(new.hedge_time)
                 started.append(new)
         return started
@@ -227,7 +249,10 @@ class RoundScheduler:
 
     def _take_works(self, batch: Batch) -> list[Work]:
         """End a batch, so that none of its other parts starts or counts, and return its works."""
-        works, batch.works = batch.works, []
+        works, long_batches = batch.works + batch.late_works, batch.statistic.long_batches
+        batch.works, batch.late_works = [], []
+        for parameters in [key for key, item in long_batches.items() if not item.is_needed()]:
+            del long_batches[parameters]
         self.queue.batches.pop(batch, None)
         return works
 
@@ -236,12 +261,14 @@ class RoundScheduler:
             if not work.has_ended:
                 single = Batch([work], batch.statistic, work.arrival_time, accepts_runs)
                 single.failures.compilation_seconds = batch.failures.compilation_seconds
+                single.failures.min_cpu_seconds = batch.failures.min_cpu_seconds
                 self.queue.batches[single] = None
 
     def _finish_scan(self, replica: Replica, batch: Batch, scan: Scan, result: ScanResult) -> None:
         statistic = batch.statistic
         if not result.has_values():
             _discard_plans(statistic, scan)
+            batch.failures.min_cpu_seconds = _CPU_LIMIT_GROWTH * scan.task.max_cpu_seconds
             self._requeue_runs(batch, batch.accepts_runs)
             return
         self._progress_time = self.queue.now
@@ -261,7 +288,18 @@ class RoundScheduler:
         if len(batch.exact_parts) == batch.part_count:
             parts, versions = map(list, zip(*batch.exact_parts.values(), strict=True))
             task = build_sealing_task(batch.build_task(), parts, versions)
-            self._side_tasks.items[SideTask(self._take_works(batch), task)] = None
+            works, late_works = batch.works, batch.late_works
+            self._take_works(batch)
+            self._side_tasks.items[SideTask(works, task)] = None
+            indexes = {work.parameters: index for index, work in enumerate(works)}
+            for work in late_works:
+                assert isinstance(work.task, tasks.ComputePartials)
+                counts = indexes[work.parameters], len(works) - indexes[work.parameters] - 1
+                single = replace(work.task, plan_generation=task.plan_generation)
+                single = build_sealing_task(single, parts, versions)
+                self._side_tasks.items[
+                    SideTask([work], replace(single, skipped_run_counts=counts))
+                ] = None
 
     def _fail_scan(self, replica: Replica, batch: Batch, scan: Scan, error: RiverbendError) -> None:
         queue, failures, min_bytes = (
@@ -286,11 +324,21 @@ class RoundScheduler:
             return
         if failures.failed_replicas:
             self._progress_time = queue.now
-        if len(batch.works) > 1:
+        if len(batch.works) + len(batch.late_works) > 1:
             # One of the runs may be the cause of the error.
             self._requeue_runs(batch, accepts_runs=False)
         else:
             queue.release_works(self._take_works(batch), [final_error])
+
+
+def _join_long_batch(work: Work, statistic: Statistic) -> bool:
+    """Have work use the values of an equal run whose scan has started, and tell whether it does."""
+    batch = statistic.long_batches.get(work.parameters)
+    # Their sealing is charged to no researcher, so their number is limited.
+    if not (batch and batch.is_needed() and len(batch.late_works) < statistic.limits.max_run_count):
+        return False
+    batch.late_works.append(work)
+    return True
 
 
 def _list_parts(scan: Scan) -> range:
@@ -300,14 +348,22 @@ def _list_parts(scan: Scan) -> range:
 def _update_cost(batch: Batch, scan: Scan, result: ScanResult, noise_scale: float) -> None:
     cost = batch.statistic.cost
     cost.scan_count += 1
-    cost.unmeasured_count += 1
+    if not scan.task.part_index:
+        cost.count_runs(batch.run_count)
+        if scan.measurement_scale:
+            cost.count_measured_run()
     if result.cpu_seconds:
         share = weigh_runs(batch.run_count) * len(scan.worker_indexes) / batch.part_count
         seconds = (result.cpu_seconds - MEAN_SCALE_COUNT * noise_scale) / share
-        cost.add_measurement(seconds, DEVIATION_SCALE_COUNT * noise_scale / share)
-        if not result.has_values():
-            # The scan would have taken at least this long.
-            cost.seconds = max(cost.seconds, seconds)
+        if result.has_values():
+            deviation_seconds = DEVIATION_SCALE_COUNT * noise_scale / share
+            cost.add_measurement(seconds, deviation_seconds, batch.part_count)
+        else:
+            seconds -= _MAX_NOISE_SCALE_COUNT * noise_scale / share
+            cost.add_lower_bound(seconds, batch.part_count)
+    if result.has_values():
+        round_count = batch.part_count // batch.scan_part_count
+        cost.max_round_count = max(cost.max_round_count, 2 * round_count)
 
 
 def _discard_plans(statistic: Statistic, scan: Scan) -> None:

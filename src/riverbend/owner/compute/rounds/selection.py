@@ -6,20 +6,33 @@ from dataclasses import dataclass, field
 from riverbend.owner.compute.deadlines import DeadlineError
 from riverbend.owner.compute.jobs import Work
 from riverbend.owner.compute.rounds.costs import weigh_runs
-from riverbend.owner.compute.rounds.layout import PART_OVERHEAD_SECONDS, ScanRequest
-from riverbend.owner.compute.rounds.queue import Batch, Replica, RunQueue, Statistic, Window
-from riverbend.owner.compute.rounds.quotes import quote_round
+from riverbend.owner.compute.rounds.layout import ScanRequest
+from riverbend.owner.compute.rounds.queue import (
+    LONG_ROUND_SECONDS,
+    Batch,
+    Replica,
+    RunQueue,
+    Statistic,
+    Window,
+)
+from riverbend.owner.compute.rounds.quotes import Demand, estimate_delay_seconds, quote_round
 
-# Rounds that take over the first value leave one replica to shorter ones, and those that take over
-# the second leave two.
-LONG_ROUND_SECONDS, _VERY_LONG_ROUND_SECONDS = 0.4, 4.0
-# A round grows to this duration. It grows up to this many times the duration of its first batch
-# while a further run adds at most this share of the round's time per run.
-_ROUND_SECONDS, _MAX_ROUND_FACTOR, _MAX_MARGINAL_SHARE = 0.2, 3, 0.75
+# Rounds that take over LONG_ROUND_SECONDS leave one replica to shorter ones, and these leave two.
+_VERY_LONG_ROUND_SECONDS = 4.0
+# A round grows to this share of the time that the queue needs, within these bounds.
+_QUEUE_SHARE, _MIN_ROUND_SECONDS, _MAX_ROUND_SECONDS = 0.5, 0.08, 0.2
+# It grows up to this many times the duration of its first batch while a further run adds at most
+# this share of the round's time per run.
+_MAX_ROUND_FACTOR, _MAX_MARGINAL_SHARE = 3, 0.75
+# A run joins no round whose first batch takes this many times as long as its own round would,
+# unless that is within the round's limit, or the run has already waited as long.
+_MAX_DELAY_FACTOR = 4
 # A run is scanned in so many rounds that each worker has this long, or this many times the delay.
-_SCAN_SECONDS, _SCAN_DELAY_FACTOR = 0.05, 2
-# The patient_seconds of a round's plans differ from that of its first by at most this factor.
-_MAX_PATIENT_FACTOR = 4
+_SCAN_SECONDS, _SCAN_DELAY_FACTOR = 0.04, 2
+# The worker time of a typical run's share of the noise.
+_RUN_DELAY_SECONDS = 0.01
+# A selection ends when it has skipped more statistics than this.
+_MAX_SKIPPED_COUNT = 8
 # A part waits for the replica that holds its segments until a round there takes this much longer
 # than loading them would.
 _PLACEMENT_SECONDS = 1.0
@@ -27,20 +40,15 @@ _PLACEMENT_SECONDS = 1.0
 _SWEEP_SECONDS = 10.0
 
 
-def estimate_delay_seconds(statistic: Statistic) -> float:
-    """Return the expected time of a round of one run whose scan takes no time."""
-    patient_seconds = statistic.limits.patient_seconds
-    return quote_round([statistic], 1, patient_seconds, PART_OVERHEAD_SECONDS).expected_seconds
-
-
 def check_deadline(work: Work, statistic: Statistic, now: float, worker_count: int) -> None:
     """Raise DeadlineError if a run that started now could not be in time."""
-    cost, seconds = statistic.cost, estimate_delay_seconds(statistic)
+    cost, seconds = statistic.cost, estimate_delay_seconds(statistic, is_urgent=True)
     # Only a scan can lower an estimate, so one that needs a measurement refuses nothing.
     if cost.measurement_count and not cost.needs_measurement():
-        seconds += cost.seconds / worker_count
+        part_count = min(worker_count, statistic.get_max_part_count())
+        seconds += cost.setup_seconds + cost.get_scan_seconds() / part_count
     if (remaining_seconds := work.deadline - now) < seconds:
-        cost.unmeasured_count += 1
+        cost.count_runs(1)
         message = f"the run is padded to {seconds:.3f} s, and {remaining_seconds:.3f} s remain"
         raise DeadlineError(message, seconds)
 
@@ -59,19 +67,27 @@ class _Group:
 
 
 class RoundSelector:
-    """Create one for each round. max_batch_count leaves the rest of the queue to idle replicas."""
+    """Create one for each round."""
 
-    def __init__(self, queue: RunQueue, replica: Replica, max_batch_count: int) -> None:
-        self._queue, self._replica, self._max_batch_count = queue, replica, max_batch_count
+    def __init__(self, queue: RunQueue, replica: Replica) -> None:
+        self._queue, self._replica = queue, replica
+        self._worker_indexes = replica.list_idle_workers()
+        self._worker_count = len(self._worker_indexes)
+        self._deposit_count = queue.count_run_deposits()
+        # A slower replica gets a smaller round.
+        self._slowdown = replica.slowdown / queue.get_min_slowdown()
+        self._max_batch_count, queue_seconds = _divide_queue(queue, replica)
+        self._round_seconds = min(
+            max(_QUEUE_SHARE * queue_seconds, _MIN_ROUND_SECONDS), _MAX_ROUND_SECONDS
+        )
         self._groups: dict[Statistic, _Group] = {}
         self._first: ScanRequest | None = None
         # The only window that the round may read.
         self._window: Window | None = None
-        self._worker_count = len(replica.list_idle_workers())
         # Of the selection so far: its batches, its distinct runs, the sums of their CPU times and
-        # patient_seconds, its expected duration, and the limits of that.
+        # patient_seconds, the largest of those, its expected duration, and the limits of that.
         self._batch_count = self._run_count = 0
-        self._cpu_seconds = self._patient_seconds = self._seconds = 0.0
+        self._cpu_seconds = self._patient_seconds = self._max_shift = self._seconds = 0.0
         self._first_seconds, self._max_seconds = 0.0, self._get_max_seconds()
 
     def select_requests(self, may_take_wide_plan: bool) -> list[ScanRequest]:
@@ -98,7 +114,8 @@ class RoundSelector:
             if not self._add_batch(batch):
                 if batch.accepts_runs and not batch.part_count and batch in queue.batches:
                     skipped.add(statistic)
-                if self._seconds > _ROUND_SECONDS * _MAX_MARGINAL_SHARE and len(skipped) > 8:
+                is_full = self._seconds > self._round_seconds * _MAX_MARGINAL_SHARE
+                if is_full and len(skipped) > _MAX_SKIPPED_COUNT:
                     break
             elif self._batch_count >= self._max_batch_count:
                 break
@@ -136,7 +153,7 @@ class RoundSelector:
         if is_open:
             group.runs.setdefault(work.parameters, []).append(batch)
             group.run_count += 1
-        self._batch_count += 1
+        self._batch_count += not batch.statistic.placement
         if not self._window and batch.statistic.min_part_count > 1:
             closing_time = self._queue.now + _SWEEP_SECONDS / batch.statistic.count_windows()
             self._window = Window(work.snapshot_id, _find_window(request), closing_time)
@@ -156,32 +173,47 @@ class RoundSelector:
         # A statistic has up to one batch on each worker before its runs share scans.
         shared_count = earlier_count // self._worker_count
         share = weigh_runs(shared_count + 1) - weigh_runs(shared_count)
-        cpu_seconds = self._cpu_seconds + request.estimate_seconds() * share
-        cpu_seconds += PART_OVERHEAD_SECONDS * (not shared_count)
+        part_seconds = request.get_setup_seconds() * share
+        part_seconds += batch.statistic.get_sealing_seconds() * len(batch.works)
+        own_seconds = request.estimate_seconds() * share + part_seconds
+        cpu_seconds = self._cpu_seconds + own_seconds
         patient_seconds = self._patient_seconds + request.get_patient_seconds()
-        sensitivity_seconds = (
-            patient_seconds / run_count * math.ceil(run_count / self._worker_count)
+        max_shift = max(self._max_shift, request.get_patient_seconds())
+        shift = patient_seconds / run_count * math.ceil(run_count / self._worker_count)
+        part_seconds += request.estimate_seconds() * request.get_part_share(request.max_part_count)
+        demand = Demand(
+            run_count * self._deposit_count,
+            max(shift, max_shift),
+            self._slowdown * max(cpu_seconds / self._worker_count, part_seconds),
+            max_seconds=first.batch.works[0].deadline - self._queue.now,
         )
-        load_seconds = cpu_seconds / self._worker_count
-        quote = quote_round([first.batch.statistic], run_count, sensitivity_seconds, load_seconds)
-        seconds = quote.expected_seconds
-        if batch.failures.has_slow_compilation():
-            seconds += batch.failures.compilation_seconds
-        if self._first:
-            # Runs that share the load of a window may take longer, since a load does too.
-            max_seconds = max(_ROUND_SECONDS, 4 * first.batch.statistic.get_window_load_seconds())
-            mean_seconds = self._seconds / self._run_count * batch.run_count
-            if seconds - self._seconds <= _MAX_MARGINAL_SHARE * mean_seconds:
-                max_seconds = max(max_seconds, _MAX_ROUND_FACTOR * self._first_seconds)
-            deadline = min(batch.works[0].deadline, first.batch.works[0].deadline)
-            if seconds > min(max_seconds, max(deadline - self._queue.now, self._seconds)):
-                return False
+        seconds = max(quote_round([first.batch.statistic], demand).expected_seconds, self._seconds)
+        seconds += batch.failures.get_extra_seconds()
+        if self._first and not self._may_join(request, self._first.batch, seconds):
+            return False
         if seconds > self._max_seconds and not (batch.part_count and self._queue.is_draining):
             return False
         self._first, self._first_seconds = first, self._first_seconds or seconds
         self._run_count, self._cpu_seconds = run_count, cpu_seconds
-        self._patient_seconds, self._seconds = patient_seconds, seconds
+        self._patient_seconds, self._seconds, self._max_shift = patient_seconds, seconds, max_shift
         return True
+
+    def _may_join(self, request: ScanRequest, first: Batch, seconds: float) -> bool:
+        """Tell whether request may extend the round of first to seconds."""
+        batch, now = request.batch, self._queue.now
+        # Runs that share the load of a window may take longer, since a load does too.
+        max_seconds = max(self._round_seconds, 4 * first.statistic.get_window_load_seconds())
+        if self._first_seconds > max(max_seconds, now - batch.queue_time):
+            own_seconds = request.estimate_seconds() / self._worker_count
+            own_seconds += request.get_setup_seconds() + batch.statistic.get_sealing_seconds()
+            own_seconds += estimate_delay_seconds(batch.statistic)
+            if self._first_seconds > _MAX_DELAY_FACTOR * own_seconds:
+                return False
+        mean_seconds = self._seconds / self._run_count * batch.run_count
+        if seconds - self._seconds <= _MAX_MARGINAL_SHARE * mean_seconds:
+            max_seconds = max(max_seconds, _MAX_ROUND_FACTOR * self._first_seconds)
+        deadline = min(batch.works[0].deadline, first.works[0].deadline)
+        return seconds <= min(max_seconds, max(deadline - now, self._seconds))
 
     def _build_request(self, batch: Batch) -> ScanRequest | None:
         """Return what the round would scan of batch, or None if this replica cannot or need not."""
@@ -189,7 +221,7 @@ class RoundSelector:
         if not replica.can_read(work) or (self._first and not _are_compatible(self._first, batch)):
             return None
         min_bytes = statistic.limits.min_memory_bytes
-        indexes = replica.list_idle_workers(min_bytes)
+        indexes = [i for i in replica.list_workers(min_bytes) if i in self._worker_indexes]
         indexes = [index for index in indexes if not (index and batch.failures.needs_first_worker)]
         readers = [item.name for item in self._queue.list_readers(work, min_bytes)]
         if not indexes or not batch.failures.allows_replica(replica.name, readers):
@@ -241,7 +273,10 @@ class RoundSelector:
         distinct_count, max_run_count = len(group.runs), statistic.limits.max_run_count
         shares = (
             distinct_count / self._run_count,
-            (request.estimate_seconds() * weigh_runs(distinct_count) / self._cpu_seconds),
+            request.batch.estimate_seconds()
+            * weigh_runs(distinct_count)
+            / request.round_count
+            / self._cpu_seconds,
         )
         count = min(math.ceil(max(shares) * self._worker_count - 1e-9), distinct_count)
         count = min(
@@ -272,6 +307,26 @@ class RoundSelector:
         return requests
 
 
+def _divide_queue(queue: RunQueue, replica: Replica) -> tuple[int, float]:
+    """Return how many batches replica should take so that all replicas end together, and when.
+
+    The batches of a snapshot that the replicas divide need every replica, and do not count.
+    """
+    seconds = sum(batch.estimate_seconds() + _RUN_DELAY_SECONDS for batch in queue.batches)
+    waits = sorted(
+        (item.get_wait_seconds(queue.now), item.worker_count / item.slowdown)
+        for item in queue.replicas.values()
+        if item.worker_count and item is not replica
+    )
+    total_seconds, total_speed = seconds, (speed := replica.worker_count / replica.slowdown)
+    for wait_seconds, other_speed in waits:
+        if wait_seconds < total_seconds / total_speed:
+            total_seconds += wait_seconds * other_speed
+            total_speed += other_speed
+    end_seconds = total_seconds / total_speed
+    return math.ceil(len(queue.batches) * speed * end_seconds / seconds), end_seconds
+
+
 def _find_window(request: ScanRequest) -> int:
     """Return the number of the window that request reads."""
     batch = request.batch
@@ -284,19 +339,21 @@ def _find_window(request: ScanRequest) -> int:
 def _are_compatible(first: ScanRequest, batch: Batch) -> bool:
     """Tell whether batch may join the round of first. Each would wait for the other's noise."""
     statistic, other = first.batch.statistic, batch.statistic
-    ratio = statistic.limits.patient_seconds / other.limits.patient_seconds
     return (
         statistic.account is other.account
-        and 1 / _MAX_PATIENT_FACTOR <= ratio <= _MAX_PATIENT_FACTOR
         and first.batch.works[0].snapshot_id == batch.works[0].snapshot_id
-        and not first.batch.failures.has_slow_compilation()
-        and not batch.failures.has_slow_compilation()
+        and not first.batch.failures.get_extra_seconds()
+        and not batch.failures.get_extra_seconds()
     )
 
 
 def _count_rounds(statistic: Statistic, worker_count: int) -> int:
     """Return in how many rounds a new batch is scanned."""
-    seconds = max(_SCAN_SECONDS, _SCAN_DELAY_FACTOR * estimate_delay_seconds(statistic))
-    count = max(round(statistic.cost.seconds / (worker_count * seconds)), 1)
+    cost, count = statistic.cost, 1
+    if (worker_seconds := cost.get_scan_seconds() / worker_count) > _SCAN_SECONDS:
+        seconds = _SCAN_DELAY_FACTOR * (estimate_delay_seconds(statistic) + cost.setup_seconds)
+        ratio = worker_seconds / max(seconds, _SCAN_SECONDS)
+        max_count = min(statistic.get_max_part_count() / worker_count, cost.max_round_count)
+        count = max(round(min(ratio, max_count)), 1)
     step = statistic.count_windows()
     return step * math.ceil(count / step)
