@@ -19,6 +19,8 @@ ERROR_PATCH = """
 import sys
 
 if "riverbend.owner.compute.worker" in sys.orig_argv:
+    from riverbend.engine.compiled import executor
+    from riverbend.engine.compiled.ir.function import UnsupportedPlanError
     from riverbend.engine.operators.aggregation import Aggregation
     from riverbend.engine.reference.executor import ReferenceStatistic
 
@@ -30,6 +32,11 @@ if "riverbend.owner.compute.worker" in sys.orig_argv:
     def raise_error(*_):
         raise ValueError
 
+    def refuse_plan(*_):
+        raise UnsupportedPlanError
+
+    # Compiled code has no errors for single patients.
+    executor.emit_program = refuse_plan
     Aggregation.add_block, ReferenceStatistic.execute_patients = add_failing_block, raise_error
 """
 

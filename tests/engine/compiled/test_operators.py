@@ -37,6 +37,8 @@ LINKS = [
 SEARCHED_COLUMNS = [
     *(f"(SELECT {item.format('')} FROM visits b WHERE {{}})" for item in AGGREGATES),
     "(SELECT b.age FROM visits b WHERE {} ORDER BY b.admit_date DESC LIMIT 1)",
+    "EXISTS (FROM visits b WHERE {})",
+    "EXISTS (FROM visits b WHERE {} AND b.sex = 'F' AND b.admit_date <> DATE '2020-02-29')",
     "EXISTS (FROM visits b WHERE {} AND b.total_cost < a.total_cost)",
     "(SELECT sum(b.age) FROM visits b WHERE {} AND b.systolic_bp <> a.systolic_bp)",
 ]

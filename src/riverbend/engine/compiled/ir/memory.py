@@ -34,6 +34,8 @@ _GATHER_CYCLES_PER_LANE = 2.5
 _MAX_CACHED_BYTES = 32 << 10
 # A gather of 16-bit elements reads 32 bits.
 GATHER_PADDING_BYTES = 2
+# An offset from a step, and the number of consecutive steps that share one clamped index.
+Group = tuple[int, int]
 
 
 class Register:
@@ -155,17 +157,21 @@ class VectorArray:
         self._base = allocate_scratch(byte_count + GATHER_PADDING_BYTES)
         self._weight = 2 if byte_count > _MAX_CACHED_BYTES + self._stride else 1
 
-    def _locate_step(self, step: Scalar) -> str:
-        return compute_address(self._base, step.limit(self._max_step_count), self._stride)
+    def _locate_step(self, step: Scalar, group: Group = (0, 1)) -> str:
+        offset, size = group
+        first = compute_address(
+            self._base, step.limit(self._max_step_count + 1 - size), self._stride
+        )
+        return compute_address(first, offset, self._stride) if offset else first
 
     def store_operand(self, step: Scalar, operand: str) -> None:
         """Store the vector of step."""
         operand = cast_vector("sext", operand, self.element, self._stored)
         store_vector(operand, self._locate_step(step), self._stored, self._weight)
 
-    def load_operand(self, step: Scalar) -> str:
+    def load_operand(self, step: Scalar, group: Group = (0, 1)) -> str:
         """Return the vector of step."""
-        operand = load_vector(self._locate_step(step), self._stored, self._weight)
+        operand = load_vector(self._locate_step(step, group), self._stored, self._weight)
         if self._stored == self.element:
             return operand
         return apply_operation("icmp slt", self._stored, operand, "zeroinitializer")
@@ -199,9 +205,9 @@ class ValueArray:
         for array, item in zip(self._arrays, (operand, value.valid.operand), strict=False):
             array.store_operand(step, item)
 
-    def load_value(self, step: Scalar) -> Value:
+    def load_value(self, step: Scalar, group: Group = (0, 1)) -> Value:
         """Return the value of step."""
-        operand, *validity = (array.load_operand(step) for array in self._arrays)
+        operand, *validity = (array.load_operand(step, group) for array in self._arrays)
         valid = Mask(validity[0]) if validity else TRUE
         return replace(self._template, operand=operand, valid=valid, planes=(), is_uniform=False)
 

@@ -3,14 +3,18 @@
 A frame of a window and the matches of a searched join are both such a range.
 """
 
-from collections.abc import Callable, Sequence
+import contextlib
+import itertools
+from collections.abc import Callable, Iterator, Sequence
+from functools import reduce
 
-from riverbend.engine.compiled.ir.control import ONE, ZERO, Scalar, loop_over
+from riverbend.engine.compiled.ir.control import ONE, ZERO, Counter, Scalar, loop_over
 from riverbend.engine.compiled.ir.function import (
     apply_operation,
     call_intrinsic,
     count_registers,
     format_type,
+    get_bit_count,
     get_function,
 )
 from riverbend.engine.compiled.ir.masks import TRUE, Mask
@@ -20,6 +24,7 @@ from riverbend.engine.compiled.ir.values import (
     Value,
     apply_bits,
     broadcast_scalar,
+    choose_element,
     clamp_value,
     compute_minimum,
     select_value,
@@ -37,45 +42,120 @@ from riverbend.model.expressions import Expression
 from riverbend.model.relations import Aggregate, SortKey
 
 # A search first compares with up to this many evenly spaced steps, which needs no gather.
-_MAX_PIVOT_COUNT = 64
+_MAX_PIVOT_COUNT, _GROUP_SIZE = 64, 4
+# Up to this many steps, comparing with all of them is cheaper than a search.
+MAX_UNORDERED_STEP_COUNT = 128
 # Codes like those of a row, and the lanes in which the rows with equal codes precede them.
 Target = tuple[Sequence[Value], Mask]
 # Gives the aggregate over the steps from a start to an end, which is not below the start.
 RangeQuery = Callable[[Value, Value], Value]
 
 
+def create_packing(codes: Sequence[Value]) -> Packing:
+    """Return the words of a search. Their last bit is 0 in a row, and 1 after its equals."""
+    return Packing([*(code.high for code in codes), 1])
+
+
+def pack_target(packing: Packing, target: Target) -> list[Value]:
+    """Return words that exceed exactly those of the rows that precede target."""
+    codes, follows_equals = target
+    return packing.pack_codes([*codes, select_value(follows_equals, 1, 0)])
+
+
+def _end_records(arrays: WordArrays, length: Scalar, template: Sequence[Value]) -> None:
+    """Append the records that complete the last group, which exceed those of all rows."""
+    for offset in range(_GROUP_SIZE):
+        arrays.store_words(length + offset, [to_value(word.high) for word in template])
+
+
+@contextlib.contextmanager
+def _loop_over_groups(
+    arrays: WordArrays, length: Scalar, max_length: int
+) -> Iterator[list[list[Value]]]:
+    """Yield several records in each iteration, which saves most of the loop's own instructions."""
+    counts = (length + (_GROUP_SIZE - 1)) // _GROUP_SIZE, -(-max_length // _GROUP_SIZE)
+    with loop_over(*counts) as index:
+        groups = ((offset, _GROUP_SIZE) for offset in range(_GROUP_SIZE))
+        yield [arrays.load_words(index * _GROUP_SIZE, group) for group in groups]
+
+
+class UnorderedTable:
+    """The codes of a few rows in any order, which fit one word."""
+
+    def __init__(self, rows: Rows, compute_codes: Callable[[Row], Sequence[Value]]) -> None:
+        self._max_length, length = rows.max_step_count, Counter()
+        self._arrays = WordArrays(1, 1, self._max_length + _GROUP_SIZE)
+        with rows.iterate_rows() as (_, row):
+            codes, step = compute_codes(row), length.read_count()
+            self.packing = create_packing(codes)
+            (word,) = self.packing.pack_codes(codes)
+            self._arrays.store_words(step, [select_value(row.mask, word, word.high)])
+            length.write_count(step + row.mask.test_any())
+        self._length = length.read_count()
+        _end_records(self._arrays, self._length, [word])
+
+    def test_interval(self, start: Value, end: Value) -> Mask:
+        """Return the lanes with a word that is at least start and below end."""
+        all_ones = 2 ** get_bit_count(choose_element(0, self.packing.get_max_word(0))) - 1
+        with _loop_over_groups(self._arrays, self._length, self._max_length) as records:
+            # Below start, the difference wraps around.
+            distances = [apply_bits("sub", word, start, all_ones) for (word,) in records]
+            least = create_integer_register(0, all_ones, all_ones)
+            least.write_value(
+                compute_minimum(least.read_value(), reduce(compute_minimum, distances))
+            )
+        return (start < end) & (least.read_value() < apply_bits("sub", end, start, all_ones))
+
+
 class SearchTable:
-    """The codes of dense rows, which ascend lexicographically."""
+    """The codes of rows, which ascend lexicographically.
+
+    A step without a row repeats the lane's next row. So count_rows needs dense rows.
+    """
 
     def __init__(self, rows: Rows, compute_codes: Callable[[Row], Sequence[Value]]) -> None:
         self._length, self._max_length = rows.step_count, rows.max_step_count
-        with rows.iterate_rows() as (step, row):
+        with rows.iterate_rows(is_reversed=not rows.is_dense) as (step, row):
             codes = compute_codes(row)
-            # A last bit, which is 0 in each row, places a target before or after its equals.
-            self._packing = Packing([*(code.high for code in codes), 1])
-            words = self._packing.pack_codes(codes)
-            self._arrays = WordArrays(len(words), len(words), self._max_length)
-            self._arrays.store_words(step, [select_value(row.mask, x, x.high) for x in words])
-        self._arrays.store_words(self._length, [to_value(word.high) for word in words])
+            self.packing = create_packing(codes)
+            words = self.packing.pack_codes(codes)
+            self._arrays = WordArrays(len(words), len(words), self._max_length + _GROUP_SIZE)
+            if rows.is_dense:
+                self._arrays.store_words(step, [select_value(row.mask, x, x.high) for x in words])
+            else:
+                registers = [create_integer_register(0, word.high, word.high) for word in words]
+                for register, word in zip(registers, words, strict=True):
+                    register.write_value(word, row.mask)
+                self._arrays.store_words(step, [register.read_value() for register in registers])
+        _end_records(self._arrays, self._length, words)
         self._pivots, self._pivot_count, self._level_count = self._arrays, self._length, ZERO
         if self._max_length > _MAX_PIVOT_COUNT:
             self._level_count = (
                 (self._length - (self._length > 0)) // _MAX_PIVOT_COUNT
             ).compute_bit_length()
-            self._pivots = WordArrays(len(words), len(words), _MAX_PIVOT_COUNT)
+            self._pivots = WordArrays(len(words), len(words), _MAX_PIVOT_COUNT + _GROUP_SIZE)
             self._pivot_count = (self._length >> self._level_count).limit(_MAX_PIVOT_COUNT)
             with loop_over(self._pivot_count, _MAX_PIVOT_COUNT) as index:
                 step = ((index + 1) << self._level_count) - 1
                 self._pivots.store_words(index, self._arrays.load_words(step))
+            _end_records(self._pivots, self._pivot_count, words)
+
+    def test_interval(self, start: Value, end: Value) -> Mask:
+        """Return the lanes with a word that is at least start and below end. Rows have one."""
+        (word,) = self._arrays.gather_words(*self._count_words([[start]]))
+        return word < end
 
     def count_rows(self, *targets: Target) -> list[Value]:
         """Return the number of rows before each of targets."""
+        return self._count_words([pack_target(self.packing, target) for target in targets])
+
+    def _count_words(self, packed: Sequence[Sequence[Value]]) -> list[Value]:
         max_length, max_pivot_count = self._max_length, min(self._max_length, _MAX_PIVOT_COUNT)
-        packed = [self._packing.pack_codes([*codes, select_value(x, 1, 0)]) for codes, x in targets]
-        with loop_over(self._pivot_count, max_pivot_count) as index:
-            words = self._pivots.load_words(index)
-            counts = [create_integer_register(0, 2 * max_length) for _ in targets]
-            for count, target in zip(counts, packed, strict=True):
+        with _loop_over_groups(self._pivots, self._pivot_count, max_pivot_count) as records:
+            counts = [create_integer_register(0, 2 * max_length) for _ in packed]
+            for (count, target), words in itertools.product(
+                zip(counts, packed, strict=True), records
+            ):
                 count.add_value(to_value(1), test_words_less(words, target))
         if max_length > _MAX_PIVOT_COUNT:
             stride, length = (

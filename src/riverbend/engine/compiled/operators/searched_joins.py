@@ -9,7 +9,7 @@ from functools import partial, reduce
 
 from msgspec.structs import replace
 
-from riverbend.engine.compiled.ir.masks import FALSE, TRUE, intersect_masks
+from riverbend.engine.compiled.ir.masks import FALSE, TRUE, Mask, intersect_masks
 from riverbend.engine.compiled.ir.packing import Codec
 from riverbend.engine.compiled.ir.values import (
     MAX_INTEGER,
@@ -28,10 +28,14 @@ from riverbend.engine.compiled.operators.join_conditions import (
     plan_search,
 )
 from riverbend.engine.compiled.operators.ranges import (
+    MAX_UNORDERED_STEP_COUNT,
     SearchTable,
     Target,
+    UnorderedTable,
+    create_packing,
     create_range_query,
     encode_bound,
+    pack_target,
 )
 from riverbend.engine.compiled.operators.rows import (
     RANK,
@@ -70,9 +74,12 @@ def _name_key(comparison: Comparison, index: int) -> Expression:
 
 
 class SortedRows:
-    """The right rows in the order of a search's keys, and then of RANK if that is needed."""
+    """The right rows in the order of a search's keys, and then of RANK if that is needed.
 
-    def __init__(self, rows: Rows, search: Search, needed: Needed) -> None:
+    With needed None, only test_match is called, and the rows are sorted only if that needs it.
+    """
+
+    def __init__(self, rows: Rows, search: Search, needed: Needed | None) -> None:
         comparisons = [*search.equalities, *search.bounds[:1]]
         nodes = [_name_key(item, index) for index, item in enumerate(comparisons)]
 
@@ -89,17 +96,41 @@ class SortedRows:
         rows = rows.filter_rows(search.right_conditions)
         if any(key.valid != TRUE for key in rows.probe_row(list_keys)):
             rows = rows.select_rows(lambda row: intersect_masks(x.valid for x in list_keys(row)))
-        rows, nodes_and_rank = rows.map_rows(add_keys), [*nodes, *[RANK] * (RANK in needed)]
+        rows, nodes_and_rank = rows.map_rows(add_keys), [*nodes, *[RANK] * (RANK in (needed or ()))]
         keys = list(map(SortKey, nodes_and_rank))
-        is_ready = rows.is_dense and is_sorted_by(rows, keys)
-        self.rows = rows if is_ready else sort_rows(rows, keys, needed)
+        self._codecs = [Codec(value) for value in rows.probe_values(nodes)]
+        is_one_word = not create_packing(rows.probe_row(encode_keys)).word_indexes[-1]
+        self._intervals: UnorderedTable | SearchTable | None = None
+        if needed is None and is_one_word and rows.max_step_count <= MAX_UNORDERED_STEP_COUNT:
+            self._intervals = UnorderedTable(rows, encode_keys)
+            return
+        tests_intervals = needed is None and is_one_word
+        is_ready = (rows.is_dense or tests_intervals) and is_sorted_by(rows, keys)
+        self.rows = rows if is_ready else sort_rows(rows, keys, needed or ())
         # By these, the rows with equal keys of the equalities ascend.
         self.ascending = nodes_and_rank[len(search.equalities) :]
-        self._codecs = [Codec(value) for value in self.rows.probe_values(nodes)]
         self._table = SearchTable(self.rows, encode_keys)
+        self._intervals = self._table if tests_intervals else None
+
+    def test_match(self, search: Search, row: Row) -> Mask:
+        """Return the lanes in which a left row has a match."""
+        if not self._intervals:
+            return Value.__lt__(*self.find_range(search, row))
+        can_match, *sides = self._list_targets(search, row)
+        starts, ends = ([pack_target(self._intervals.packing, x)[0] for x in y] for y in sides)
+        start, end = reduce(compute_maximum, starts, to_value(0)), reduce(compute_minimum, ends)
+        return can_match & self._intervals.test_interval(start, end)
 
     def find_range(self, search: Search, row: Row) -> tuple[Value, Value]:
         """Return the first step that matches a left row, and the step after the last."""
+        can_match, starts, ends = self._list_targets(search, row)
+        counts = self._table.count_rows(*starts, *ends)
+        start = reduce(compute_maximum, counts[: len(starts)], to_value(0))
+        end = reduce(compute_minimum, counts[len(starts) :])
+        return start, select_value(can_match, compute_maximum(start, end), start)
+
+    def _list_targets(self, search: Search, row: Row) -> tuple[Mask, list[Target], list[Target]]:
+        """Return the lanes that can have a match, and the starts and the ends of the matches."""
         codecs, can_match, codes = self._codecs, test_conditions(search.left_conditions, row), []
         for comparison, codec in zip(search.equalities, codecs, strict=False):
             value, key = comparison.evaluate_side(comparison.bound, row), codec.template
@@ -118,13 +149,15 @@ class SortedRows:
             starts.append(([*codes, *(to_value(0) for _ in remaining)], FALSE))
         if not ends:
             ends.append(([*codes, *(to_value(codec.max_code) for codec in remaining)], TRUE))
-        counts = self._table.count_rows(*starts, *ends)
-        start = reduce(compute_maximum, counts[: len(starts)], to_value(0))
-        end = reduce(compute_minimum, counts[len(starts) :])
-        return start, select_value(can_match, compute_maximum(start, end), start)
+        return can_match, starts, ends
 
 
 def _aggregate_ranges(sides: JoinSides, search: Search, aggregates: Sequence[Aggregate]) -> Rows:
+    if list(aggregates) == [EXISTENCE]:
+        test_match = partial(SortedRows(sides.right, search, None).test_match, search)
+        return compute_columns(
+            sides.left, lambda row: {MATCH_COUNT: to_boolean(test_match(row)).with_range(0, 1)}
+        )
     right, queries = SortedRows(sides.right, search, list_aggregate_inputs(aggregates)), {}
     for item in aggregates:
         order_by = (*item.order_by, SortKey(RANK)) if item.function == "first" else ()

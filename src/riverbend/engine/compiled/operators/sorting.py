@@ -14,6 +14,7 @@ from riverbend.engine.compiled.ir.control import (
 )
 from riverbend.engine.compiled.ir.masks import TRUE, Mask, unite_masks
 from riverbend.engine.compiled.ir.memory import (
+    Group,
     MaskRegister,
     Register,
     ValueArray,
@@ -55,9 +56,9 @@ class WordArrays:
         """Return one word of the record of step."""
         return self._arrays[word_index].load_value(step)
 
-    def load_words(self, step: Scalar) -> list[Value]:
+    def load_words(self, step: Scalar, group: Group = (0, 1)) -> list[Value]:
         """Return the record of step."""
-        return [array.load_value(step) for array in self._arrays]
+        return [array.load_value(step, group) for array in self._arrays]
 
     def gather_words(self, steps: Value) -> list[Value]:
         """Return each lane's record at that lane's step."""
