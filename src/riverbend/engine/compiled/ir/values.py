@@ -23,9 +23,11 @@ from riverbend.engine.compiled.ir.function import (
     cast_vector,
     count_registers,
     emit,
+    find_memoized,
     format_type,
     get_bit_count,
     get_function,
+    memoize,
 )
 from riverbend.engine.compiled.ir.masks import FALSE, TRUE, Mask
 
@@ -185,6 +187,7 @@ def to_double(value: Value) -> Value:
     operation = "sitofp" if value.low < 0 or value.element == "i64" else "uitofp"
     operand = cast_vector(operation, value.operand, value.element, "double")
     limits = float(value.low), float(value.high)
+    memoize((to_double, operand), lambda: value)
     return Value(operand, "double", *limits, value.valid, is_uniform=value.is_uniform)
 
 
@@ -341,7 +344,14 @@ def _compute_doubles(operation: str, left: Value, right: Value, valid: Mask) -> 
     weight = DIVISION_WEIGHT if operation == "div" else 1
     operand = apply_operation(f"f{operation}", "double", left.operand, right.operand, weight=weight)
     if operation == "div" and right.low <= 0 <= right.high:
-        return check_finite(operand, valid)
+        if not (integer := find_memoized((to_double, right.operand))):
+            return check_finite(operand, valid)
+        # No divisor but 0 has a magnitude below 1, so the quotient is finite without a test.
+        magnitude, is_negative = max(-left.low, left.high), min(left.low, right.low) < 0
+        is_zero = Mask(
+            apply_operation("icmp eq", integer.element, integer.operand, "zeroinitializer")
+        )
+        return Value(operand, "double", -magnitude * is_negative, magnitude, valid & ~is_zero)
     corners = _list_corners(operation, left, right)
     if all(map(math.isfinite, corners)):
         return Value(operand, "double", min(corners), max(corners), valid)

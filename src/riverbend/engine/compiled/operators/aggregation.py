@@ -32,6 +32,7 @@ from riverbend.engine.compiled.operators.rows import (
     Needed,
     Rows,
     RowWriter,
+    compact_rows,
     list_columns,
 )
 from riverbend.engine.compiled.operators.scans import TileReader
@@ -89,6 +90,16 @@ class AggregationCompiler:
         rows = compiler.lower_relation(aggregation.input, needed)
         with open_preheader():
             self._lacks_cell = MaskRegister()
+        rows = rows.map_rows(self._select_cell).select_rows(lambda _: TRUE)
+        components = aggregation.table.components
+        loops = {
+            (sample_index, components[index].kind == "patient_count")
+            for sample_index, sample in enumerate(aggregation.samples)
+            for index in sample.component_indexes
+        }
+        # Loops over a fixed number of steps add less to the time of one patient.
+        if len(loops) > 1 and not rows.step_count.is_fixed:
+            rows = compact_rows(rows, [CELL])
         for sample in aggregation.samples:
             self._lower_sample(rows, sample)
         if aggregation.counts_without_cell:
@@ -124,20 +135,23 @@ class AggregationCompiler:
     def _count_patients(self, mask: Mask) -> None:
         self._cutoff_tallies.append(Tally(mask, to_value(0), 1, [], 1))
 
-    def _select_sample(self, sample: Sample, flags: Mapping[int, MaskRegister], row: Row) -> Row:
-        """Return row with its CELL. Setting the flags again for the same row changes nothing."""
+    def _select_cell(self, row: Row) -> Row:
+        """Return row with its CELL. Like the next, it sets flags that a repetition leaves equal."""
         aggregation, cell = self._aggregation, to_value(0)
         for expression, key in zip(aggregation.keys, aggregation.table.keys, strict=True):
             cell = cell * len(key.values) + _find_key_index(key, expression, row)
         if aggregation.counts_without_cell:
             self._lacks_cell.set_lanes(row.mask & ~cell.valid)
-        selected = row.select_lanes(cell.valid & test_condition(sample.condition, row))
+        number = replace(cell.with_validity(TRUE), dictionary=None, is_uniform=False)
+        return row.select_lanes(cell.valid).add_values({CELL: number})
+
+    def _select_sample(self, sample: Sample, flags: Mapping[int, MaskRegister], row: Row) -> Row:
+        selected = row.select_lanes(test_condition(sample.condition, row))
         for index, flag in flags.items():
             flag.set_lanes(
                 selected.mask & test_condition(sample.cutoff_tests[index].condition, row)
             )
-        cell = replace(cell.with_validity(TRUE), dictionary=None, is_uniform=False)
-        return selected.add_values({CELL: cell})
+        return selected
 
     def _lower_sample(self, rows: Rows, sample: Sample) -> None:
         aggregation, components = self._aggregation, self._aggregation.table.components

@@ -213,16 +213,18 @@ class RowWriter:
         return Rows(count, self._max_step_count, read_row, is_compact=True)
 
 
-def compact_rows(rows: Rows) -> Rows:
-    """Return rows without the steps that have none."""
-    if rows.is_single or rows.is_compact or rows.is_dense:
+def compact_rows(rows: Rows, stored: Needed = ()) -> Rows:
+    """Return rows without the steps that have none. The columns stored are computed only once."""
+    if rows.is_single or ((rows.is_compact or rows.is_dense) and not stored):
         return rows
     writer, steps = RowWriter(rows.max_step_count), IndexArray(rows.max_step_count)
     with rows.iterate_rows() as (step, row):
-        steps.store_index(writer.append_step(row.mask, {}), step)
+        values = {node: evaluate(node, row) for node in stored}
+        steps.store_index(writer.append_step(row.mask, values), step)
     masks = writer.finish_rows()
 
     def read_row(step: Scalar) -> Row:
-        return Row(masks.read_row(step).mask, rows.read_row(steps.load_index(step)).columns)
+        row = masks.read_row(step)
+        return Row(row.mask, {**rows.read_row(steps.load_index(step)).columns, **row.columns})
 
     return replace(rows, step_count=masks.step_count, read_row=read_row, is_compact=True)

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from riverbend.engine.compiled.ir.control import ZERO, Scalar, compute_address, load_scalar
 from riverbend.engine.compiled.ir.derived import Dictionary, derive_stored_texts
 from riverbend.engine.compiled.ir.function import (
+    Anchor,
     Element,
     add_cycles,
     append_line,
@@ -47,6 +48,8 @@ from riverbend.storage.tiles.tile_set import (
 _PREFETCH_BYTES, _CACHE_LINE_BYTES = 2048, 64
 # One core's share of the memory bandwidth.
 _BYTES_PER_CYCLE = 4
+# All columns of a tile up to this high stay in the second-level cache.
+_MAX_CACHED_STEP_COUNT = 512
 # All smaller dictionaries share one class of sizes.
 _MIN_DICTIONARY_BITS = 11
 _ELEMENTS: dict[int, Element] = {8: "i8", 16: "i16", 32: "i32", 64: "i64"}
@@ -94,6 +97,8 @@ class TileReader:
         self._snapshot, self._tile, self._max_step_count = snapshot, tile, max_step_count
         self._tables = [snapshot.get_table(item.table) for item in snapshot.schema.list_tables()]
         self.lane = ZERO
+        # By table: a position in the first loop over all its steps, and the step there.
+        self._streams: dict[str, tuple[Anchor, Scalar]] = {}
 
     def count_steps(self, table_index: int) -> Scalar:
         """Return the number of steps of a table."""
@@ -123,6 +128,7 @@ class TileReader:
         def read_row(index: Scalar) -> Row:
             # The arrays are padded, so the step after the last one is readable.
             step = first + index.limit(count)
+            self._start_stream(name, step, max_count)
             mask = self._load_plane(name, "", get_presence_name(name), step) & admitted
             readers: dict[Expression, ColumnReader] = {
                 column: partial(self._load_column, table, table.columns[source], step)
@@ -137,23 +143,45 @@ class TileReader:
         step_count = replace(count.limit(max_count), is_fixed=True)
         return Rows(step_count, max_count, read_row, is_dense=True)
 
+    def _start_stream(self, table: str, step: Scalar, max_step_count: int) -> None:
+        function = get_function()
+        is_whole = function.frequency == max_step_count and not function.depends_on_values
+        if is_whole and max_step_count <= _MAX_CACHED_STEP_COUNT and table not in self._streams:
+            self._streams[table] = Anchor(), step
+
+    def _fetch_step(self, array: StoredArray, step: Scalar) -> None:
+        """Have the table's first loop prefetch array, so that no loop that skips steps waits."""
+
+        def prefetch_lines(step: Scalar) -> None:
+            add_cycles(array.step_bytes / _BYTES_PER_CYCLE)
+            address = compute_address(pass_array(array), step, array.step_bytes)
+            # The processor's own prefetcher suffices for bitmaps.
+            is_wide = array.step_bytes > LANE_COUNT // 8 and get_function().lane_count > 1
+            for offset in range(0, array.step_bytes * is_wide, _CACHE_LINE_BYTES):
+                target = "ptr", compute_address(address, _PREFETCH_BYTES + offset, 1)
+                options = (("i32", item) for item in "031")
+                append_line(format_call("llvm.prefetch.p0", "void", target, *options), 0.5)
+
+        if stream := self._streams.get(array.table):
+            stream[0].emit_here((self, array), partial(prefetch_lines, stream[1]))
+        else:
+            prefetch_lines(step)
+
     def _load_plane(self, table: str, column: str, name: str, step: Scalar) -> Mask:
         array = StoredArray(table, column, name, LANE_COUNT // 8)
         address = compute_address(pass_array(array), step, array.step_bytes)
-        add_cycles(array.step_bytes / _BYTES_PER_CYCLE)
+        self._fetch_step(array, step)
         return unpack_bits(load_scalar(address, f"i{LANE_COUNT}") >> self.lane)
 
     def _load_codes(self, key: Hashable, step: Scalar, bit_width: int, max_code: int) -> Value:
         stride, stored = LANE_COUNT * bit_width // 8, _ELEMENTS[bit_width]
         address = compute_address(pass_array(key), step, stride)
-        add_cycles(stride / _BYTES_PER_CYCLE)
+        if isinstance(key, StoredArray):
+            self._fetch_step(key, step)
+        else:
+            add_cycles(stride / _BYTES_PER_CYCLE)
         if get_function().lane_count == 1:
             address = compute_address(address, self.lane, bit_width // 8)
-        elif key != SEEDS_NAME:
-            for offset in range(_PREFETCH_BYTES, _PREFETCH_BYTES + stride, _CACHE_LINE_BYTES):
-                options = (("i32", item) for item in "031")
-                target = "ptr", compute_address(address, offset, 1)
-                append_line(format_call("llvm.prefetch.p0", "void", target, *options), 0.5)
         element = "i16" if bit_width == 8 else stored
         operand = cast_vector("zext", load_vector(address, stored), stored, element)
         return Value(operand, element, 0, max_code).with_range(0, max_code)
