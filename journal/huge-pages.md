@@ -44,3 +44,8 @@ and takes a tenth of that with huge pages.
 | Chunks in the workers' template | It dies with the node, and a fault that kills the whole hospital kills it too. |
 | Chunks in systemd's descriptor store | It would survive a crash of the service, and is the next step. It could not be tested without systemd. |
 | Chunks as files in `/dev/shm` | They cannot be sealed. |
+
+## Rounding up, for tiles
+
+The secret rounding point did not survive a p of 10 µs. A pooled patient lengthens a column by up to 1 MB, so she moved the last light tiles into a huge page about half of the time.
+Chunks are now rounded up. Whether a chunk has huge pages follows from its nominal size and from the snapshot's size class, so small datasets and bitmaps waste nothing.

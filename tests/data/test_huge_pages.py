@@ -5,7 +5,6 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from riverbend.storage import huge_pages
 from riverbend.storage.huge_pages import HUGE_PAGE_BYTES, allocate_huge_pages, map_descriptor
 
 
@@ -30,10 +29,9 @@ def test_mapping_is_aligned_and_lasts_as_long_as_a_view(descriptor, size):
     assert count_mappings() == 0
 
 
-@pytest.mark.parametrize(("secret", "page_count"), [(0, 2), (HUGE_PAGE_BYTES - 10, 3)])
-def test_secret_rounds_the_last_huge_page(descriptor, monkeypatch, secret, page_count):
-    monkeypatch.setattr(huge_pages.secrets, "randbelow", lambda _: secret)
-    allocate_huge_pages(descriptor, 2 * HUGE_PAGE_BYTES + 10)
+@pytest.mark.parametrize(("size", "page_count"), [(1, 1), (2 << 20, 1), ((4 << 20) + 1, 3)])
+def test_no_size_leaves_a_byte_outside_the_huge_pages(descriptor, size, page_count):
+    allocate_huge_pages(descriptor, size)
     assert os.fstat(descriptor).st_size == page_count * HUGE_PAGE_BYTES
 
 

@@ -10,6 +10,7 @@ import pytest
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.arrays import cache, kept_chunks
 from riverbend.owner.compute.arrays.worker_chunks import WorkerChunks
+from riverbend.storage import array_groups
 from riverbend.storage.array_groups import count_nominal_bytes
 from riverbend.storage.format import SnapshotError
 from riverbend.storage.sealed_chunks import SealedChunk, map_chunk
@@ -116,6 +117,15 @@ def test_padding_of_a_load_follows_from_its_groups_and_size_class(
     asyncio.run(replica.load_part(replica.create_cache(2**40), AGE_TILES, 0, 4))
     byte_count = cache.count_load_bytes(AGE_TILES.values())
     assert skip_padding == [byte_count * 2**20 // 8_000_000, byte_count]
+
+
+@pytest.mark.parametrize("is_small", [False, True])
+def test_only_public_sizes_decide_which_chunks_have_huge_pages(tmp_path, monkeypatch, is_small):
+    monkeypatch.setattr(array_groups, "is_small_snapshot", lambda _: is_small)
+    replica = Replica(tmp_path)
+    loaded = asyncio.run(replica.load_part(replica.create_cache(2**40), AGE_TILES, 0, 4))
+    # The bitmap of present rows is too small in any snapshot.
+    assert [chunk.size == 2 << 20 for chunk in loaded] == [not is_small, False, not is_small]
 
 
 class FakeStore:

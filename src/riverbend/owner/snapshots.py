@@ -20,7 +20,7 @@ import msgspec
 from riverbend.node.disk_space import check_free_space
 from riverbend.owner.compute import tasks
 from riverbend.protocol.owner_calls import SNAPSHOT_CHUNK_BYTES, FileName, WriteSnapshotChunk
-from riverbend.storage.array_groups import ArrayGroup, locate_group
+from riverbend.storage.array_groups import ArrayGroup, locate_group, uses_huge_pages
 from riverbend.storage.checksums import get_checksum_path, read_checksums, verify_segment_hashes
 from riverbend.storage.format import (
     MANIFEST_NAME,
@@ -153,11 +153,12 @@ class SnapshotStore:
         manifest = self.get_manifest(snapshot_id)
         path = self._directory / snapshot_id / manifest.segments[segment_index].file_name
         source = get_checksum_path(self._verification_directory, snapshot_id), manifest
-        layouts = (locate_group(manifest, segment_index, group) for group in groups)
-        return [
-            copy_ranges(path, read_checksums(*source, segment_index, layout.ranges))
-            for layout in layouts
-        ]
+        chunks = []
+        for group in groups:
+            layout = locate_group(manifest, segment_index, group)
+            ranges = read_checksums(*source, segment_index, layout.ranges)
+            chunks.append(copy_ranges(path, ranges, uses_huge_pages(manifest, group)))
+        return chunks
 
     def describe_tiles(
         self, snapshot_id: str, segment_index: int, groups: Sequence[ArrayGroup]

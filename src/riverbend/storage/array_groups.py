@@ -20,6 +20,7 @@ from riverbend.storage.format import (
     get_bit_width,
     get_plane_count,
 )
+from riverbend.storage.thresholds import is_small_snapshot
 
 # Bits per row, if a patient has four rows: of a table's offsets, seeds, ranks and starts, and of
 # an index's row numbers, starts and bitmaps of patients.
@@ -27,6 +28,8 @@ _TABLE_BITS, _INDEX_BITS = 14, 41
 # The width of identifiers, and of texts without declared values, unless they have more codes.
 _OPEN_DOMAIN_BITS = 16
 _MONTH_BITS, _MAX_TREE_BITS = 8, 16
+# Rounding a smaller chunk up to huge pages would waste over a quarter of its nominal size.
+_MIN_HUGE_BYTES = 4 << 20
 
 
 class ArrayGroup(NamedTuple):
@@ -110,6 +113,11 @@ def count_nominal_bytes(groups: Iterable[ArrayGroup]) -> int:
     for group in groups:
         bit_counts[group.table_index] += group.row_bits
     return (bit_counts.pop(None, 0) + max(bit_counts.values(), default=0)) * SEGMENT_ROW_COUNT // 8
+
+
+def uses_huge_pages(manifest: Manifest, group: ArrayGroup) -> bool:
+    """Tell whether the chunks of group are large enough for that, by their public sizes."""
+    return count_nominal_bytes([group]) >= _MIN_HUGE_BYTES and not is_small_snapshot(manifest)
 
 
 def list_part_segments(segment_count: int, part_index: int, part_count: int) -> range:

@@ -4,11 +4,11 @@ MADV_COLLAPSE does that even if shmem_enabled is "never", which is the default. 
 can neither choose an address nor release the interpreter lock in madvise, so this calls libc.
 """
 
+import contextlib
 import ctypes
 import functools
 import mmap
 import os
-import secrets
 import weakref
 
 HUGE_PAGE_BYTES = 2 << 20
@@ -31,23 +31,29 @@ def _load_libc() -> ctypes.CDLL:
     return libc
 
 
-def allocate_huge_pages(descriptor: int, size: int) -> None:
-    """Give an empty memfd huge pages for about its first size bytes, if the kernel has any.
+def allocate_huge_pages(descriptor: int, size: int) -> bool:
+    """Give an empty memfd huge pages for its first size bytes, and tell whether the kernel had any.
 
-    The rest of a huge page is rounded up or down at a secret point. At a fixed one, a patient's
-    rows could decide whether 2 MiB of every scan are in a huge page.
+    The size is rounded up. Otherwise a patient's rows could decide whether 2 MiB of every scan are
+    in a huge page.
     """
-    size += secrets.randbelow(HUGE_PAGE_BYTES)
-    if not (size := size - size % HUGE_PAGE_BYTES):
-        return
+    size += -size % HUGE_PAGE_BYTES
     os.ftruncate(descriptor, size)
     # A range collapses only if it has a page. Collapsing it when full would copy every byte again.
     for offset in range(0, size, HUGE_PAGE_BYTES):
         _load_libc().pwrite(descriptor, b"\0", 1, offset)
     address = _map_aligned(descriptor, size, 0)
     # After a failure, the remaining ranges get small pages.
-    _load_libc().madvise(address, size, _MADV_COLLAPSE)
+    has_failed = _load_libc().madvise(address, size, _MADV_COLLAPSE)
     _load_libc().munmap(address, size)
+    return not has_failed
+
+
+def probe_huge_pages() -> bool:
+    """Tell whether a memfd can get a huge page now."""
+    with contextlib.suppress(OSError), open(os.memfd_create("riverbend-probe"), "rb") as file:
+        return allocate_huge_pages(file.fileno(), HUGE_PAGE_BYTES)
+    return False
 
 
 def map_descriptor(descriptor: int, flags: int) -> memoryview:

@@ -82,10 +82,11 @@ class SealedChunk:
                     item.verify_content(content)
 
 
-def copy_ranges(path: Path, ranges: Sequence[CheckedRange]) -> SealedChunk:
+def copy_ranges(path: Path, ranges: Sequence[CheckedRange], uses_huge_pages: bool) -> SealedChunk:
     """Return a verified chunk with ranges of the file at path."""
     chunk = SealedChunk()
-    allocate_huge_pages(chunk.descriptor, sum(item.end - item.start for item in ranges))
+    if uses_huge_pages:
+        allocate_huge_pages(chunk.descriptor, sum(item.end - item.start for item in ranges))
     with path.open("rb") as file:
         for start, end, *_ in ranges:
             while start < end:

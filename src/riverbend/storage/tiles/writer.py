@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 from zlib_ng.zlib_ng import crc32
 
+from riverbend.storage.array_groups import uses_huge_pages
 from riverbend.storage.checksums import PAGE_BYTES, CheckedRange, read_checksums
 from riverbend.storage.format import SnapshotError
 from riverbend.storage.huge_pages import allocate_huge_pages
@@ -60,12 +61,14 @@ def _write_chunks(task: TileTask, descriptors: list[int]) -> Iterator[CheckedRan
             if group.table_index is not None:
                 table_name = snapshot.schema.list_tables()[group.table_index].table
                 arrays = builder.build_arrays(table_name, group.column)
-            yield _write_arrays(descriptor, arrays)
+            yield _write_arrays(descriptor, arrays, uses_huge_pages(snapshot.manifest, group))
 
 
-def _write_arrays(descriptor: int, arrays: Arrays) -> CheckedRange:
+def _write_arrays(descriptor: int, arrays: Arrays, is_huge: bool) -> CheckedRange:
     pieces, checksum = encode_arrays(arrays), 0
-    allocate_huge_pages(descriptor, size := sum(map(len, pieces)))
+    size = sum(map(len, pieces))
+    if is_huge:
+        allocate_huge_pages(descriptor, size)
     with open(descriptor, "wb", closefd=False) as file:
         for piece in pieces:
             checksum = crc32(piece, checksum)

@@ -7,10 +7,13 @@ import random
 import time
 from pathlib import Path
 
+from riverbend.storage.huge_pages import probe_huge_pages
 from riverbend.system.configuration import NodeConfig
 
 # Mapping a full segment takes about half of its padded duration.
 _MAPPING_SECONDS, _MAPPING_SECONDS_PER_BYTE = 0.004, 0.15e-9
+# With huge pages, only the small chunks take time.
+_HUGE_PAGE_SHARE = 1 / 3
 # A load is late after a secret share of its padded duration, which is at least this.
 _MIN_THRESHOLD_SHARE = 0.6
 _GROWTH_FACTOR = 1.5
@@ -83,4 +86,5 @@ class LoadPadding:
 def create_mapping_padding(config: NodeConfig) -> LoadPadding:
     """Return the padding for mapping, unmapping and freeing chunks."""
     directory = config.padding_directory / "mappings"
-    return LoadPadding(_MAPPING_SECONDS, _MAPPING_SECONDS_PER_BYTE, directory)
+    seconds_per_byte = _MAPPING_SECONDS_PER_BYTE * (_HUGE_PAGE_SHARE if probe_huge_pages() else 1)
+    return LoadPadding(_MAPPING_SECONDS, seconds_per_byte, directory)
