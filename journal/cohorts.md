@@ -3,8 +3,14 @@
 Concept sets had to be pasted into SQL of at most 20,000 tokens, and data owners approved bare numbers. An epidemiologist who reproduced a
 published study pasted handwritten cohort SQL into ten requests.
 
-The converter was written on top of release 0.4, in commit 01d45d39, where the figures below were measured. That commit also has nine more OMOP tables, and
-vocabulary tables in SQL. The port adds what 0.5 checks in a request's own SQL: DuckDB's grammar, comparisons with NULL, and text in the form NFC.
+The converter was written on top of release 0.4, in commit 01d45d39, where most figures below were measured. The last two sections were measured on 0.6.
+The port adds what 0.5 checks in a request's own SQL: DuckDB's grammar, comparisons with NULL, and text in the form NFC.
+
+## Optional tables
+
+Treating a missing file as an empty table would be simpler, but a hospital without `drug_era` would then add a silent zero. Import drops the table from the dataset's schema,
+so the SQL is refused, and old exports give the old schema. In that commit a table stayed optional in the dataset's schema, so a nightly export that had lost a file removed the table. Now a table that a dataset has is required.
+No column was added to the old tables, since an export that imports today could then fail on free text. That costs five queries below.
 
 ## Where the vocabulary lives
 
@@ -33,3 +39,35 @@ The comparison generated 400 patients and a vocabulary from each definition, wit
 own SQL, translated by SqlRender, and compared each person's count of periods and sums of start and end days. No cohort was empty, and the
 median had 377 persons. At first five differed, until the later event limits broke ties like the first one.
 Identifiers ascended with the domain's position, so the documented difference in ties across tables could not show.
+
+## ATLAS definitions on Eunomia
+
+The data was OHDSI's GiBleed 5.3 with its own vocabulary: 2,694 persons. It and Synthea27Nj import unchanged. Of the PhenotypeLibrary's definitions, 286 have an entry event whose concepts that vocabulary has, or one without a concept set.
+Each ran as a request on the interpreter's kernels, and as the library's own SQL in DuckDB. The comparison was of each person's count of periods and sums of start and end days.
+142 select patients, with a median of 191, and all are equal. 143 are empty in both. One is refused for its 608 operators, and is empty.
+
+## Achilles and QueryLibrary
+
+The data was Synthea27Nj, the first persons of GiBleed and 4,000 synthetic rows: 163 persons in 18 tables. The vocabulary was Eunomia's, with 12,000 further concepts so that no whole table fits into a request.
+An analysis's temporary tables became CTEs. 419 analyses have an aggregate and a patient table, run in DuckDB, and return no row per patient. Keys and bounds were those of the data, and the row limit was 10,000.
+
+| Step | Equal to DuckDB |
+|---|--:|
+| 18 tables, and vocabulary rows in the request | 223 (53%) |
+| `MIN`, `MAX` and `COUNT(DISTINCT)` [by declared value](rare-values.md), ranks of all rows, and ratios whose sides differ by a subquery | 254 (61%) |
+
+**That misses the target of 80%.** 51 of the 254 results are empty or 0. Commit 01d45d39 reported 80.4%, but of only the 358 single statements, on data and vocabularies that were generated from each query's literals.
+Of the 355 analyses here that are one statement, 253 (71%) are equal.
+
+| The other 165 | Count |
+|---|--:|
+| Read `cost` (19), `provider` (10), `care_site` (8) or `location` (6) | 43 |
+| Achilles' percentiles by a self-join of cells. 23 group by noised values, which no interval would cover, and 17 join over 250,000 rows. | 40 |
+| No row can pass their filters. In the two that were examined, Eunomia's vocabulary lacks the concepts. | 23 |
+| Windows, `DISTINCT` or subqueries across patients | 20 |
+| Need over 2,000 rows of the vocabulary | 11 |
+| Other limits, missing columns and other causes | 19 |
+| Accepted, but different: 4 by a detected cut-off of the row limit, 1 by a tie in its ranking, 4 by the rows of empty cells in a running total | 9 |
+
+Leaving out those rows when the noise is negligible, as that commit did, would gain 4 here and nothing at a realistic epsilon, so it was not ported.
+The next gains are to copy a provider's or a care site's columns to the rows that refer to it at import, and to recognize Achilles' percentiles as quantiles.

@@ -13,8 +13,11 @@ from tests.deploy.waiting import wait_until
 
 SCHEMA = load_schema("omop")
 # Large enough that a count has no noise, except with negligible probability.
-FIELDS = {"epsilon": 100, "max_rows_per_patient": 1}
+FIELDS = {"epsilon": 100, "max_rows_per_patient": 1, "vocabulary": "synthetic"}
 METFORMIN = 1503297
+ERA_SQL = """SELECT concept_name, count(DISTINCT person_id)
+             FROM drug_era JOIN concept ON concept_id = drug_concept_id
+             WHERE concept_name LIKE 'metf%' GROUP BY ALL"""
 
 
 def import_tables(directory, seed, optional_names):
@@ -37,9 +40,8 @@ def test_a_table_is_refused_until_every_hospital_has_it(create_cluster, tmp_path
     second_path, _ = import_tables(tmp_path / "second", 2, [])
     paths = [str(first_path), str(second_path)]
     cluster = create_cluster(hospital_count=2, schema=SCHEMA, snapshot_paths=paths)
-    era_sql = f"SELECT count(DISTINCT person_id) FROM drug_era WHERE drug_concept_id = {METFORMIN}"
     with pytest.raises(InvalidRequestError, match=r"schema of hospital-02/omop.*`drug_era`"):
-        submit_study(cluster, sql=era_sql, **FIELDS)
+        submit_study(cluster, sql=ERA_SQL, **FIELDS)
     visit_sql = "SELECT count(DISTINCT person_id) FROM visit_occurrence"
     request = approve_study(cluster, submit_study(cluster, sql=visit_sql, **FIELDS))
     with cluster.connect("rika") as rika, cluster.connect("hospital-02-operator") as operator:
@@ -50,9 +52,10 @@ def test_a_table_is_refused_until_every_hospital_has_it(create_cluster, tmp_path
         operator.publish_dataset("hospital-02/omop", path.name)
         wait_until(lambda: len(rika.list_datasets(["hospital-02/omop"])[0].schema.tables) == 10)
         after = rika.execute_run(request.id)
-        request = approve_study(cluster, submit_study(cluster, sql=era_sql, **FIELDS))
+        request = approve_study(cluster, submit_study(cluster, sql=ERA_SQL, **FIELDS))
         eras = rika.execute_run(request.id)
     assert before.state == after.state == eras.state == "complete"
     assert before.rows == after.rows and before.data_versions != after.data_versions
     assert first_ids and second_ids
-    assert [list(row.values()) for row in eras.rows] == [[len(first_ids) + len(second_ids)]]
+    (row,) = eras.rows
+    assert list(row.values()) == ["metformin", len(first_ids) + len(second_ids)]

@@ -2,6 +2,7 @@
 
 import pytest
 
+from riverbend.cohorts.conversion import UnknownConceptWarning
 from riverbend.cohorts.expansion import RequestLoader
 from riverbend.query import limits
 from riverbend.query.compiler import compile_statistic
@@ -151,3 +152,8 @@ def test_request_cannot_embed_another_file(tmp_path):
                   SELECT content FROM concept, LATERAL read_text('{path}') WHERE concept_id = 0)"""
     with pytest.raises(InvalidRequestError, match="LATERAL"):
         compile_statistic(load_statistic(sql), SCHEMA)
+
+
+def test_a_table_without_a_needed_row_gives_a_warning():
+    with pytest.warns(UnknownConceptWarning, match="meets the conditions on `concept AS c`"):
+        load_statistic(f"SELECT count(*) {DRUGS} WHERE concept_name = 'metformine'")

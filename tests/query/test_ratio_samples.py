@@ -26,6 +26,11 @@ RATIOS = [
     f"""WITH numbered AS (SELECT *, count(*) OVER (PARTITION BY patient_id) AS total FROM visits)
         SELECT count(*) / (SELECT count(*) FROM numbered WHERE total > 1) AS x
         FROM numbered WHERE total > 1 AND {DIED}""",
+    f"""SELECT count(*) / ({STAYS}) AS x FROM visits v
+        WHERE EXISTS (SELECT 1 FROM visits WHERE visit_id = v.visit_id AND {DIED})""",
+    f"""SELECT count(*) / ({STAYS}) AS x FROM visits v
+        LEFT JOIN visits a ON a.visit_id = v.visit_id AND NOT a.{DIED}
+        WHERE a.patient_id IS NULL AND v.age > 1""",
 ]
 
 

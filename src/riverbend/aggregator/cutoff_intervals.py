@@ -5,8 +5,11 @@ import math
 from collections.abc import Mapping, Sequence
 from typing import Any
 
+from msgspec.structs import replace
+
 from riverbend.aggregator.combine import build_table, read_columns
 from riverbend.aggregator.cutoffs import CutoffCount
+from riverbend.aggregator.lineage import list_presence_columns
 from riverbend.aggregator.loss_bounds import LossBound, merge_loss_bounds
 from riverbend.aggregator.totals import Totals
 from riverbend.model.expressions import Constant, Expression, Operation
@@ -48,7 +51,14 @@ def widen_intervals(
             row | {name: _unite_intervals(row[name], wide[name]) for name in names if name in row}
             for row, wide in zip(intervals, table.intervals, strict=True)
         ]
-    return open_biased_intervals(release, [count for count, bound in pairs if not bound], intervals)
+    # One lost row can hide a value, so no loss bound limits an aggregate of keys.
+    unbounded_counts = [
+        replace(count, columns=tuple(list_presence_columns(release, count.cause)))
+        if bound
+        else count
+        for count, bound in pairs
+    ]
+    return open_biased_intervals(release, unbounded_counts, intervals)
 
 
 def _group_columns(
@@ -89,8 +99,11 @@ def open_biased_intervals(
             limits = (-math.inf, math.inf)
         ends = [end / 10**value_type.scale for end in limits]
         low, high = (False, True) if value_type.kind == "boolean" else ends
+        # An aggregate of keys has no interval if noise cannot change it, but a cut-off can.
+        is_number = value_type.kind in ("integer", "decimal", "double")
+        default = (low, high) if is_number and release.has_value_tables else None
         for row in widened if causes else ():
-            if interval := row.get(column.name):
+            if interval := row.get(column.name, default):
                 is_date = value_type.kind == "date"
                 row[column.name] = None if is_date else (interval[0] if keeps_low else low, high)
     return widened

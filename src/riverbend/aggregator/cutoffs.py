@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 
 import msgspec
 
+from riverbend.aggregator.lineage import list_extreme_columns, list_presence_columns
 from riverbend.aggregator.margins import Epsilons, TotalNoise, compute_total_noises, list_epsilons
 from riverbend.model.release import CutoffCause, ReleaseSpec
 from riverbend.model.statistic import Statistic
@@ -97,7 +98,9 @@ def combine_cutoff_counts(
         margin = noises[index].compute_margin()
         # A total far below 0 must not read as a proof that no patient is affected.
         estimate = max(total, 0)
-        fields = component.cutoff_cause, component.label, component.affected_columns
+        # A release names only the columns that derive from a measure.
+        names = *component.affected_columns, *list_presence_columns(release, component.cutoff_cause)
+        fields = component.cutoff_cause, component.label, tuple(dict.fromkeys(names))
         interval = max(total - margin, 0), estimate + margin
         is_detected = total > noises[index].compute_threshold(detection_tail)
         is_clipped = has_norm and component.cutoff_cause == "rows"
@@ -124,6 +127,15 @@ def list_text_notices(
     )
     notice = "text made from noised numbers, without an interval. Select those numbers too."
     return [f"{', '.join(names)}: {notice}"] if names else []
+
+
+def list_extreme_notices(release: ReleaseSpec) -> list[str]:
+    """Return a notice if a result has MIN, MAX or COUNT(DISTINCT) of values that noise can hide."""
+    notice = (
+        "biased if some values are rare, since noise hides them. A maximum or a distinct count is "
+        "then too low, and a minimum too high. The interval covers those values, so report it."
+    )
+    return [f"{', '.join(names)}: {notice}"] if (names := list_extreme_columns(release)) else []
 
 
 def list_omission_notices(

@@ -167,7 +167,16 @@ def mask_empty_cells(
 ) -> Flags:
     """Return mask without the empty cells that would change function over item's inputs."""
     is_positional = isinstance(item, WindowFunction) and item.counts_absent_rows
+    # One empty cell changes these functions as much as a full one, so their estimates read only
+    # the cells that exceed their noise. A noised test, as in a percentile, selects cells itself.
+    needs_certain_cells = (
+        evaluator.has_value_tables
+        and function in ("min", "max", "count_distinct")
+        and bool((mask == mask[:, :1]).all())
+        and not table.select_columns(*filter(None, (item.argument, item.condition))).bounds
+    )
     for presence in table.presences:
+        is_present = presence.mask[:, [1, 1, 2]] if needs_certain_cells else presence.mask
         empty_table = _assume_empty(table, presence)
         is_neutral = ~mask.any(axis=1, keepdims=True)
         if item.condition is not None and not is_positional:
@@ -176,8 +185,8 @@ def mask_empty_cells(
             values = evaluator.evaluate_bounds(item.argument, empty_table)
             identity = _IDENTITIES.get(function, math.nan)
             is_neutral |= values.is_null | ((values.lows == identity) & (values.highs == identity))
-        if not (presence.mask | is_neutral).all():
-            mask = mask & (presence.mask | is_neutral)
+        if not (is_present | is_neutral).all():
+            mask = mask & (is_present | is_neutral)
     return mask
 
 

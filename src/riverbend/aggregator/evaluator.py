@@ -264,6 +264,7 @@ class Evaluator:
         enclosure_factor: float,
     ) -> None:
         self.value_count_indexes = dict(release.value_count_indexes or ())
+        self.has_value_tables = bool(release.has_value_tables)
         self.term_limits = {item.column: item.limits for item in release.term_ranges or ()}
         self.assumed_term_limits = {
             item.column: item.limits for item in release.assumed_term_ranges or ()

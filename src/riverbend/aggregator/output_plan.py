@@ -40,6 +40,7 @@ from riverbend.aggregator.measures import (
 from riverbend.aggregator.moved_rows import CERTAIN, ESTIMATED, POSSIBLE, widen_moved_rows
 from riverbend.aggregator.order_bounds import OrderBounds, list_certain_keys
 from riverbend.aggregator.ranges import Flags, Floats, Indexes, sort_rows
+from riverbend.aggregator.rare_values import include_rare_values
 from riverbend.aggregator.text_intervals import add_number_columns
 from riverbend.aggregator.totals import ResultColumn, Totals
 from riverbend.aggregator.unidentified_rows import (
@@ -140,7 +141,11 @@ class _Executor:
             case Group(input=Join() as join) if is_grouped_by_left_row(relation, join):
                 return self._execute_subquery(relation, join)
             case Group():
-                return execute_group(self.evaluator, relation, *self._mask_rows(relation.input))
+                table, mask = self._mask_rows(relation.input)
+                groups = execute_group(self.evaluator, relation, table, mask)
+                if self.evaluator.has_value_tables and isinstance(relation.input, Scan):
+                    return include_rare_values(self._totals, relation, table, groups)
+                return groups
         return self._select_rows(relation, *self._mask_rows(relation))
 
     def _mask_rows(self, relation: Relation) -> tuple[Table, Flags]:

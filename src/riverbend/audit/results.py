@@ -13,6 +13,7 @@ from riverbend.aggregator.cutoffs import (
     CutoffCount,
     combine_cutoff_counts,
     list_cutoff_notices,
+    list_extreme_notices,
     list_omission_notices,
     list_version_notices,
 )
@@ -199,7 +200,7 @@ class ResultVerification:
         notices = list_version_notices(request.draft.statistic) + list_cutoff_notices(counts)
         omitted_counts = {owner: draw.omitted_count for owner, draw in partials.items()}
         omissions = list_omission_notices(request.release, omitted_counts, epsilons)
-        notices = [*omissions, *notices, *interval_notes]
+        notices = [*omissions, *notices, *list_extreme_notices(request.release), *interval_notes]
         note = "Exclusions are not signed: only a hospital's own ledger shows that it sent nothing."
         return ResultReport(
             run_id=run.compute_id(),

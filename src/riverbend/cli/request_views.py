@@ -128,15 +128,20 @@ def print_request(
     )
 
 
+def describe_check(check: "RequestCheck") -> dict[str, object]:
+    """Return a check's fields, without its documents."""
+    fields = msgspec.structs.asdict(check)
+    del fields["release"], fields["request"]
+    return fields
+
+
 def print_check(
     check: "RequestCheck", datasets: list[Dataset], output_format: OutputFormat
 ) -> None:
     """Print a request's cost against the remaining budgets, and its expected error."""
     remaining = {dataset.name: dataset.budget.remaining for dataset in datasets}
     if output_format != "table":
-        fields = msgspec.structs.asdict(check)
-        del fields["release"]
-        print_record(fields | {"budget_remaining": remaining}, output_format)
+        print_record(describe_check(check) | {"budget_remaining": remaining}, output_format)
         return
     print_blocks(
         [*check.list_blocks(datasets), "The request is valid. Nothing was submitted or spent."]

@@ -19,6 +19,7 @@ from riverbend.aggregator.cutoffs import (
     CutoffCount,
     combine_cutoff_counts,
     list_cutoff_notices,
+    list_extreme_notices,
     list_omission_notices,
     list_text_notices,
 )
@@ -105,6 +106,7 @@ class CatalogResult(ResultTable):
         self._omission_notices = list_omission_notices(self.request.release, counts, epsilons)
         self._version_notices = []
         self.cutoff_notices = self._omission_notices + list_cutoff_notices(self.cutoff_counts)
+        self.cutoff_notices += list_extreme_notices(self._release)
         self.cutoff_notices += _list_key_notices(self._query)
         self.cutoff_notices += list_text_notices(self.rows, self.intervals)
 

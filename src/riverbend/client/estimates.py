@@ -8,7 +8,12 @@ from typing import TYPE_CHECKING, Any, Literal
 
 import msgspec
 
-from riverbend.aggregator.cutoffs import CutoffCount, combine_cutoff_counts, list_cutoff_notices
+from riverbend.aggregator.cutoffs import (
+    CutoffCount,
+    combine_cutoff_counts,
+    list_cutoff_notices,
+    list_extreme_notices,
+)
 from riverbend.aggregator.description import ErrorEstimate
 from riverbend.aggregator.loss_bounds import list_loss_notices
 from riverbend.aggregator.totals import add_partials
@@ -33,6 +38,7 @@ from riverbend.model.statistic import (
     encode_parameters,
     get_first_parameters,
 )
+from riverbend.protocol.documents import RequestDocument
 from riverbend.query.plan import CostClass
 from riverbend.system.text import format_count
 from riverbend.views.blocks import Block, Fields, Section
@@ -83,6 +89,8 @@ class RequestCheck(msgspec.Struct, frozen=True, kw_only=True):
     # What max_rows_per_patient can cut off, and the limit that the datasets' row histogram advises.
     row_limit_advice: list[str] = []
     advised_max_rows: int | None = None
+    # What a client would submit. It is None in a check without a client.
+    request: RequestDocument | None = None
 
     def list_blocks(self, datasets: Sequence[Dataset] = ()) -> list[Block]:
         """Return the check's report, compared with the budgets of datasets."""
@@ -294,7 +302,8 @@ def dry_run_draft(
         cutoffs=cutoffs,
         proposal=proposal,
         cutoff_counts=table.cutoff_counts,
-        cutoff_notices=list_cutoff_notices(table.cutoff_counts),
+        cutoff_notices=list_cutoff_notices(table.cutoff_counts)
+        + list_extreme_notices(plan.release),
     )
     dry_run.attach_result(table)
     return dry_run

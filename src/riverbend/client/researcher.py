@@ -78,10 +78,12 @@ class ResearcherClient(RunSender):
         return asyncio.Lock()
 
     async def _load_draft(self, source: RequestSource) -> tuple[RequestDraft, dict[str, Schema]]:
-        from riverbend.cohorts.expansion import load_expanded_draft
+        from riverbend.cohorts.expansion import RequestLoader
 
-        draft = await asyncio.to_thread(load_expanded_draft, source)
+        loader = RequestLoader()
+        draft = await asyncio.to_thread(loader.load_draft, source)
         schemas = await self._load_schemas(draft)
+        draft = await asyncio.to_thread(loader.embed_vocabulary, draft, schemas[draft.datasets[0]])
         return complete_draft(draft, schemas[draft.datasets[0]]), schemas
 
     async def _load_schemas(self, draft: RequestDraft) -> dict[str, Schema]:
@@ -156,7 +158,7 @@ class ResearcherClient(RunSender):
             check = await asyncio.to_thread(check_draft, draft, schemas[draft.datasets[0]], schemas)
         pricing = RunPricing(documents.compute_request_id(encode(request)), request, self.name)
         budgets = await self._list_budgets(draft.datasets)
-        return replace(check, costs=list(map(pricing.describe_cost, budgets)))
+        return replace(check, costs=list(map(pricing.describe_cost, budgets)), request=request)
 
     async def dry_run(
         self,

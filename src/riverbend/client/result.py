@@ -15,6 +15,7 @@ from riverbend.aggregator.cutoff_intervals import widen_intervals
 from riverbend.aggregator.cutoffs import (
     combine_cutoff_counts,
     list_cutoff_notices,
+    list_extreme_notices,
     list_omission_notices,
     list_text_notices,
 )
@@ -183,6 +184,7 @@ class Result(ResultTable):
         self._omission_notices = list_omission_notices(request.release, counts, epsilons)
         notices = self._omission_notices + self._version_notices
         self.cutoff_notices = notices + list_cutoff_notices(self.cutoff_counts)
+        self.cutoff_notices += list_extreme_notices(request.release) if partials else []
         pairs = zip(request.release.columns, self._table.decoded_columns, strict=False)
         if any(column.source.type.kind == "text" and decoded.lows for column, decoded in pairs):
             self.cutoff_notices += list_text_notices(self.rows, self.noise_intervals)

@@ -16,7 +16,7 @@ from riverbend.system.text import escape_for_terminal
 
 
 class UnknownConceptWarning(UserWarning):
-    """A definition lists concepts that the vocabulary lacks. ATLAS ignores those silently."""
+    """A definition or a query needs concepts that the vocabulary lacks."""
 
 
 class Cohort(NamedTuple):

@@ -5,6 +5,7 @@ subquery that reads only the vocabulary, and restricts each table that is joined
 """
 
 import datetime
+import warnings
 from collections.abc import Iterator, Sequence
 from decimal import Decimal
 from typing import Any
@@ -15,12 +16,13 @@ from sqlglot import exp
 from sqlglot.dialects.duckdb import DuckDB
 from sqlglot.tokenizer_core import TokenType
 
+from riverbend.cohorts.conversion import UnknownConceptWarning
 from riverbend.cohorts.table_filters import PublicSources, format_table_filter
 from riverbend.cohorts.vocabulary import MISSING_VOCABULARY_ADVICE, TABLE_NAMES, Vocabulary
 from riverbend.model.schema import Schema
 from riverbend.model.statistic import MAX_CODE_COUNT, Statistic
 from riverbend.query import limits
-from riverbend.query.refusals import RefusalError
+from riverbend.query.refusals import RefusalError, format_node
 from riverbend.query.syntax.parsing import list_names, parse_sql
 
 
@@ -123,6 +125,9 @@ class _Embedding:
     def _add_table(self, stem: str, sql: str, node: exp.Expr) -> str:
         types = self._sources.describe_query(sql)
         rows = self._query_rows(sql, node, limits.MAX_CONSTANT_ROWS)
+        if not rows:
+            message = f"no row of the vocabulary meets the conditions on `{format_node(node)}`"
+            warnings.warn(message, UnknownConceptWarning, stacklevel=1)
         lines = (
             _format_row(row, [kind for _, kind in types]) for row in rows or [(None,) * len(types)]
         )

@@ -250,6 +250,10 @@ class ReleaseSpec(msgspec.Struct, frozen=True):
     truncated_keys: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     # As in Statistic.
     noise: Literal["gaussian"] | msgspec.UnsetType = msgspec.UNSET
+    # Whether the SQL has extremes, distinct values or ranks across patients, which `output` derives
+    # from counts by value. Its estimates then follow aggregator/rare_values.py. Other releases
+    # keep their estimates, which exports state. A 16th field would change every request's hash.
+    has_value_tables: bool | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def mechanism(self) -> Literal["laplace", "gaussian"]:

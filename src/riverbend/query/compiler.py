@@ -53,6 +53,7 @@ from riverbend.query.analysis.row_limits import add_row_limits
 from riverbend.query.analysis.time_limits import add_time_limits, find_max_stored_rows
 from riverbend.query.binder.declarations import Declarations
 from riverbend.query.binder.expressions import bind_expression
+from riverbend.query.binder.frequency_tables import rewrite_ranking
 from riverbend.query.binder.normalization import normalize_query
 from riverbend.query.binder.queries import bind_query
 from riverbend.query.binder.scopes import (
@@ -75,7 +76,7 @@ from riverbend.query.patient_rows import PatientRows, extract_rows_statistic
 from riverbend.query.plan import Aggregation, Plan
 from riverbend.query.presence_counts import add_presence_counts, check_full_join_keys
 from riverbend.query.ratio_samples import share_ratio_samples
-from riverbend.query.refusals import RefusalError, locate_refusals
+from riverbend.query.refusals import MixedWindowError, RefusalError, locate_refusals
 from riverbend.query.release_equality import renumber_columns
 from riverbend.query.rewriting import list_expressions, replace_inputs
 from riverbend.query.samples import list_cutoff_components, merge_samples
@@ -130,7 +131,7 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
     parts += list_expressions(tuple(walk_relation(query.relation)))
     with locate_refusals(root):
         quotients = flow.list_quotients(parts)
-        aggregations = share_ratio_samples(aggregations, quotients, compilation.inference)
+        aggregations = share_ratio_samples(aggregations, quotients, compilation)
     for index, (select, _) in enumerate(compilation.aggregations.values()):
         with locate_refusals(select):
             aggregations[index] = _finish_aggregation(aggregations[index], compilation)
@@ -227,6 +228,28 @@ def bind_statistic(
 ) -> tuple[exp.Expr, Compilation, BoundQuery]:
     """Return `root` in normal form, the state of its binding, and its rows."""
     root = normalize_query(root)
+    ranking_count = 0
+    while True:
+        try:
+            compilation, rows = _bind_normal_form(statistic, root, schema, scan_cells, bind)
+        except MixedWindowError as error:
+            ranking_count += 1
+            # A cohort's tree is copied for each attempt, so its rewriting would not last.
+            can_rewrite = ranking_count <= limits.MAX_RANKINGS and error.window.root() is root
+            if not (can_rewrite and rewrite_ranking(error.window)):
+                raise
+        else:
+            compilation.has_value_tables |= ranking_count > 0
+            return root, compilation, rows
+
+
+def _bind_normal_form(
+    statistic: Statistic,
+    root: exp.Expr,
+    schema: Schema,
+    scan_cells: Callable[[Compilation], BoundQuery] | None,
+    bind: Callable[[QueryBlock, exp.Expr], Expression],
+) -> tuple[Compilation, BoundQuery]:
     declarations = Declarations(statistic)
     cohorts = {name: normalize_query(sql.copy()) for name, sql in declarations.cohorts.items()}
     for query in (root, *cohorts.values()):
@@ -239,7 +262,7 @@ def bind_statistic(
     for name, sql in cohorts.items():
         ctes = {**environment.ctes, name: (exp.CTE(this=sql), environment)}
         environment = Environment(compilation, ctes)
-    return root, compilation, bind_query(root, environment)
+    return compilation, bind_query(root, environment)
 
 
 def _list_columns_read(aggregations: Iterable[Aggregation], schema: Schema) -> tuple[str, ...]:
@@ -367,6 +390,7 @@ def build_release(
         column_ranges=ranges.list_column_ranges(sources) or UNSET,
         truncated_keys=truncated_keys if statistic.keys and not statistic.model else UNSET,
         noise=statistic.noise,
+        has_value_tables=compilation.has_value_tables or UNSET,
     )
 
 

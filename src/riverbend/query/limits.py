@@ -19,6 +19,8 @@ MAX_EXPRESSION_NODES = 50_000
 # The items after IN are cheaper than other terms, so this many count as one.
 LIST_ITEMS_PER_NODE = 4
 MAX_INFERENCE_STEPS = 1_600_000
+# The SELECTs that rank all patients' rows. The statistic is bound once more for each.
+MAX_RANKINGS = 4
 MAX_OPERATORS = 600
 MAX_CONSTANT_ROWS = 2_000
 # A join's condition is bound once for each row of a constant table that has at most this many.

@@ -8,17 +8,28 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from riverbend.model.expressions import Constant, Expression
-from riverbend.model.relations import Filter, Project, Relation, get_columns
+from riverbend.model.expressions import BOOLEAN, Constant, Expression, get_column_names
+from riverbend.model.relations import (
+    Filter,
+    Join,
+    Project,
+    Relation,
+    get_columns,
+    get_inputs,
+    get_output_names,
+)
 from riverbend.model.release import CutoffCause, Key
 from riverbend.query import builders as build
 from riverbend.query.analysis.domains import Domain
 from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.analysis.noise_flow import Quotient
+from riverbend.query.binder.scopes import Compilation
+from riverbend.query.optimizer.passes import push_filters
 from riverbend.query.optimizer.shared_expressions import count_nodes
 from riverbend.query.plan import Aggregation, Contribution, Sample
 from riverbend.query.refusals import RefusalError
 from riverbend.query.release_equality import renumber_columns
+from riverbend.query.rewriting import replace_inputs
 from riverbend.query.samples import find_components, unite_conditions
 
 # The index of an aggregation, and that of one of its samples.
@@ -30,23 +41,34 @@ _MAX_INLINED_NODES = 5_000
 class _Operand:
     """An aggregation whose last filters have become a condition, so that it can sample more."""
 
-    def __init__(self, aggregation: Aggregation) -> None:
+    def __init__(self, aggregation: Aggregation, compilation: Compilation | None = None) -> None:
+        """With `compilation`, `source` also precedes the subqueries, which add no rows."""
+        if compilation:
+            # This turns LEFT JOIN ... WHERE right IS NULL into an anti join.
+            aggregation = replace(aggregation, input=push_filters(aggregation.input, []))
         self.aggregation = aggregation
         self.source = aggregation.input
         self._definitions: dict[Expression, Expression] = {}
         self._keys = list(aggregation.keys)
         chain = []
-        while isinstance(self.source, Filter | Project):
+        while isinstance(self.source, Filter | Project) or (
+            compilation and _is_subquery(self.source)
+        ):
             chain.append(self.source)
-            self.source = self.source.input
+            self.source = get_inputs(self.source)[0]
         self._rows: Relation = self.source
         self._filter = build.make_and()
         for node in reversed(chain):
             if isinstance(node, Filter):
                 self._filter = build.make_and(self._filter, node.condition)
                 continue
-            self._rows = replace(node, input=self._rows)
-            for item in node.definitions:
+            if compilation and isinstance(node, Join) and node.kind in ("semi", "anti"):
+                mark = compilation.create_column("has_match", BOOLEAN)
+                test = mark if node.kind == "semi" else build.make_not(mark)
+                self._filter = build.make_and(self._filter, test)
+                node = replace(node, kind="mark", mark=mark)
+            self._rows = replace_inputs(node, [self._rows, *get_inputs(node)[1:]])
+            for item in node.definitions if isinstance(node, Project) else ():
                 inlined = build.substitute_expressions(item.expression, self._definitions)
                 self._definitions[item.output] = inlined
 
@@ -54,10 +76,19 @@ class _Operand:
         """Return the test for a row of one of the aggregation's own samples."""
         return build.make_and(self._filter, self.aggregation.samples[sample_index].condition)
 
+    def get_shared_condition(self, sample_index: int) -> Expression:
+        """Return the parts of get_condition that another aggregation of `source` can evaluate."""
+        parts = build.split_connective("and", self.get_condition(sample_index))
+        return build.make_and(*filter(self._reads_only_source, parts))
+
+    def _reads_only_source(self, expression: Expression) -> bool:
+        inlined = build.substitute_expressions(expression, self._definitions)
+        return get_column_names(inlined) <= get_output_names(self.source)
+
     def translate_expression(self, expression: Expression, target: "_Operand") -> Expression:
         """Return `expression` over the source of `target`, which differs only in column names."""
         inlined = build.substitute_expressions(expression, self._definitions)
-        if count_nodes(inlined) > _MAX_INLINED_NODES:
+        if count_nodes(inlined) > _MAX_INLINED_NODES or not self._reads_only_source(inlined):
             raise _create_refusal()
         pairs = zip(get_columns(self.source), get_columns(target.source), strict=True)
         return build.substitute_expressions(inlined, dict(pairs))
@@ -108,13 +139,21 @@ class _Operand:
         )
 
 
+def _is_subquery(relation: Relation) -> bool:
+    return isinstance(relation, Join) and relation.kind not in ("inner", "left")
+
+
+def _has_one_source(operands: Iterable[_Operand]) -> bool:
+    return len({renumber_columns(item.source) for item in operands}) == 1
+
+
 def _has_all_values(key: Key, domain: Domain) -> bool:
     values = domain.list_values(key.type)
     return values is not None and {*values, *[None] * domain.is_nullable} <= set(key.values)
 
 
 def share_ratio_samples(
-    aggregations: Sequence[Aggregation], quotients: Collection[Quotient], inference: DomainInference
+    aggregations: Sequence[Aggregation], quotients: Collection[Quotient], compilation: Compilation
 ) -> list[Aggregation]:
     """Return `aggregations` with one condition for the samples of each quotient, or refuse it."""
     causes: tuple[CutoffCause, ...] = ("rows", "groups")
@@ -122,11 +161,13 @@ def share_ratio_samples(
         (cause, item) for cause in causes for item in _group_samples(aggregations, quotients, cause)
     ]
     operands = {table: _Operand(aggregations[table]) for _, group in groups for table, _ in group}
+    if not all(_has_one_source(operands[table] for table, _ in group) for _, group in groups):
+        operands = {table: _Operand(aggregations[table], compilation) for table in operands}
     for cause, group in groups:
-        _align_operands([operands[table] for table, _ in group], cause, inference)
+        _align_operands([operands[table] for table, _ in group], cause, compilation.inference)
     conditions: dict[int, dict[int, Expression | None]] = {table: {} for table in operands}
     for _, group in groups:
-        members = [(operands[table], operands[table].get_condition(i)) for table, i in group]
+        members = [(operands[table], operands[table].get_shared_condition(i)) for table, i in group]
         for table, index in group:
             parts = (item.translate_expression(test, operands[table]) for item, test in members)
             conditions[table][index] = unite_conditions(list(map(build.make_condition, parts)))
@@ -161,7 +202,7 @@ def _align_operands(
     operands: Sequence[_Operand], cause: CutoffCause, inference: DomainInference
 ) -> None:
     """Ensure that one condition gives `operands` the same rows, or cells, to choose from."""
-    if len({renumber_columns(item.source) for item in operands}) > 1:
+    if not _has_one_source(operands):
         raise _create_refusal()
     # A row without a cell leaves the sample, and a count of patients chooses among her cells.
     key_sets = set()

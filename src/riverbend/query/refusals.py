@@ -25,6 +25,14 @@ class RefusalError(InvalidRequestError):
         super().__init__(f"{prefix}: {escape_for_terminal(reason[:_MAX_REASON_LENGTH])}")
 
 
+class MixedWindowError(RefusalError):
+    """The partitions of `window` have the rows of several patients."""
+
+    def __init__(self, reason: str, window: exp.Window) -> None:
+        super().__init__(reason, window)
+        self.window = window
+
+
 @contextlib.contextmanager
 def locate_refusals(node: exp.Expr) -> Iterator[None]:
     """Attribute to `node` each refusal raised in the block that quotes no text yet."""

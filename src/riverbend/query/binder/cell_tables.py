@@ -64,7 +64,8 @@ _SCALAR_TYPES: dict[str, ScalarType] = {
 }
 _ONE_PATIENT_ADVICE = (
     "across patients it would reveal one patient's value; use a quantile such as "
-    "quantile_cont(x, 0.99), count with FILTER, or compute it per patient with GROUP BY {unit}"
+    "quantile_cont(x, 0.99), count with FILTER, or compute it per patient with GROUP BY {unit}. "
+    "MIN and MAX of a number or a date are accepted if [keys] lists its values"
 )
 
 
@@ -285,7 +286,8 @@ class CellTableBuilder:
                 self._block.require_per_patient(
                     values,
                     "across patients, DISTINCT applies only to {unit} or to a row such as "
-                    "({unit}, x); count the distinct values per patient in a CTE, then SUM them",
+                    "({unit}, x); count the distinct values per patient in a CTE, then SUM them, "
+                    "or list the values under [keys]",
                 )
             condition = mark_first_rows(self._block, self._key_expressions, values, condition)
         component = Component("count", label, self._max_rows)

@@ -8,10 +8,21 @@ from sqlglot import exp
 from riverbend.model.expressions import Expression, get_column_names
 from riverbend.model.relations import Definition, Group, Relation, get_output_names
 from riverbend.query import builders as build
-from riverbend.query.binder.aggregate_calls import bind_call, find_aggregates, get_called_function
+from riverbend.query.binder.aggregate_calls import (
+    AggregateCall,
+    bind_call,
+    find_aggregates,
+    get_called_function,
+)
 from riverbend.query.binder.aggregates import AggregateLowering
 from riverbend.query.binder.cell_tables import CellTableBuilder, GroupKey, check_constant_key
 from riverbend.query.binder.scopes import QueryBlock
+from riverbend.query.binder.value_tables import (
+    add_patient_count,
+    find_value_key,
+    join_value_table,
+    make_entry_condition,
+)
 from riverbend.query.refusals import RefusalError, locate_refusals
 from riverbend.query.syntax.parsing import (
     get_function_name,
@@ -204,6 +215,7 @@ def _aggregate_patients(
         [call for call in find_aggregates(item.node) if not _is_count(call)] for item in items
     ]
     results = {}
+    value_calls: dict[object, list[tuple[exp.Expr, AggregateCall]]] = {}
     for node in calls:
         name = next((item.name for item in items if item.node == node), "")
         owners = [
@@ -214,11 +226,30 @@ def _aggregate_patients(
         is_in_item = any(not is_other for is_other, _ in owners)
         column_names = [name for is_other, name in owners if not (is_other and is_in_item)]
         with locate_refusals(node):
-            results[id(node)] = builder.add_call(bind_call(block, node), node, name, column_names)
+            call = bind_call(block, node)
+            if find_value_key(block, keys, call):
+                value_calls.setdefault((call.arguments, call.condition), []).append((node, call))
+            else:
+                results[id(node)] = builder.add_call(call, node, name, column_names)
+    # The first table must have every group, also one in which no row enters a call.
+    groups = sorted(
+        value_calls.values(), key=lambda group: make_entry_condition(block, group[0][1]) is not None
+    )
+    cells: Relation | None = None
+    if results or not groups:
+        cells = builder.register_table(select)
+    elif keys and make_entry_condition(block, groups[0][0][1]) is not None:
+        add_patient_count(block, builder, groups[0][0][1])
+        cells = builder.register_table(select)
+    for group in groups:
+        with locate_refusals(group[0][0]):
+            cells, values = join_value_table(block, keys, group, cells, builder.key_columns)
+        results |= values
+    assert cells is not None
     key_outputs: dict[Expression, Expression] = {
         key.expression: column for key, column in zip(keys, builder.key_columns, strict=True)
     }
-    replace_rows(block, builder.register_table(select), key_outputs, results)
+    replace_rows(block, cells, key_outputs, results)
     block.level = "cells"
 
 

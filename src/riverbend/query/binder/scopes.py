@@ -128,6 +128,7 @@ class Compilation:
         # In a query of a catalog, the schema's table holds released cells, which this scans.
         self.scan_cells: Callable[[Compilation], BoundQuery] | None = None
         self.noised_names: set[str] = set()
+        self.has_value_tables = False
         self.declared_keys: list[DeclaredKey] = []
         # The items of ReleaseSpec.row_count_indexes, with the keys of `aggregations`.
         self.row_count_indexes: dict[int, int | None] = {}

@@ -12,7 +12,7 @@ from riverbend.query.analysis.key_bands import find_banded_key, is_stored_spelli
 from riverbend.query.binder.aggregate_calls import find_aggregates, make_sort_key
 from riverbend.query.binder.aggregates import add_row_number
 from riverbend.query.binder.grouping import SelectItem, apply_grouping, find_item, replace_rows
-from riverbend.query.binder.joins import bind_rows
+from riverbend.query.binder.joins import CELLS_WITH_ROWS, bind_rows
 from riverbend.query.binder.scopes import BoundQuery, Environment, Field, QueryBlock
 from riverbend.query.binder.windows import require_public_count
 from riverbend.query.refusals import RefusalError, locate_refusals
@@ -29,7 +29,14 @@ def bind_select(select: exp.Expr, environment: Environment) -> BoundQuery:
     apply_grouping(block, select, items)
     block.add_filter(bind_having(block, select))
     block.allows_windows = True
-    fields = bind_fields(block, items)
+    try:
+        fields = bind_fields(block, items)
+    except RefusalError as error:
+        # A later item may rank all patients' rows, whose rewriting also makes this item valid.
+        for item in items if error.reason == CELLS_WITH_ROWS else ():
+            if item.node.find(exp.Window) and block.allows_windows:
+                block.bind(item.node)
+        raise
     if block.level == "cells":
         _check_key_outputs(block, items, fields, bool(select.args.get("group")))
     qualify = select.args.get("qualify")

@@ -22,7 +22,7 @@ from riverbend.query.binder.aggregate_calls import (
 )
 from riverbend.query.binder.aggregates import AggregateLowering
 from riverbend.query.binder.scopes import QueryBlock
-from riverbend.query.refusals import RefusalError
+from riverbend.query.refusals import MixedWindowError, RefusalError
 from riverbend.query.syntax.parsing import get_function_name, get_row_items
 
 # The least and the greatest number of arguments of each function that exists only with OVER.
@@ -105,7 +105,7 @@ def bind_window(block: QueryBlock, node: exp.Window) -> Expression:
 
 def _bind_specification(block: QueryBlock, node: exp.Window) -> _Specification:
     clauses: dict[str, Any] = {}
-    definitions = dict(block.named_windows)
+    call, definitions = node, dict(block.named_windows)
     while True:
         clauses = {name: value for name, value in node.args.items() if value} | clauses
         if not node.alias:
@@ -118,10 +118,13 @@ def _bind_specification(block: QueryBlock, node: exp.Window) -> _Specification:
         for key in clauses.get("partition_by", ())
         for item in get_row_items(key)
     )
-    block.require_per_patient(
-        partition_by,
-        "add PARTITION BY {unit}, or aggregate first and put the window over the aggregated cells",
+    advice = (
+        "add PARTITION BY {unit}, or aggregate first and put the window over the aggregated cells"
     )
+    try:
+        block.require_per_patient(partition_by, advice)
+    except RefusalError as error:
+        raise MixedWindowError(error.reason, call) from None
     order_by = bind_sort_keys(block, clauses.get("order"))
     return _Specification(block, partition_by, order_by, _bind_frame(block, clauses, order_by))
 
