@@ -143,8 +143,7 @@ class LedgerChecker:
         origin = generation.to_bytes(8)
         for owner, excuses in self.excuses.items():
             if origin in roster.get(owner, ()):
-                is_rollback = self._losses.latest_kinds.get(HUB_GROUP) == "rollback"
-                excuses.observe_proof(origin, self.get_fault_counts(owner), is_rollback)
+                excuses.observe_proof(origin, self.get_fault_counts(owner))
 
     def observe_proof_of_rollback(self):
         """A hospital has shown the hub that its last epoch was no mere power loss."""

@@ -37,8 +37,6 @@ class LossExcuses:
         self._has_ended_record = False
         # Whether a sync has followed faults of both groups without a new LossEntry.
         self._has_undeclared_loss = self._has_new_loss_entry = False
-        # The hub_loss_count at a sync that took faults of both groups for a mere power loss.
-        self._assumption_loss_count = None
         self._record_hashes, self._request_ids_by_hash = set(), {}
 
     def observe_record(self, record_hash, record):
@@ -78,18 +76,14 @@ class LossExcuses:
             assert has_loss, "a power loss has stopped a hospital"
             raise AssertionError("the loss of one copy has stopped a hospital")
 
-    def observe_proof(self, origin, counts, is_hub_rolled_back):
+    def observe_proof(self, origin, counts):
         """The hub has added origin to the roster, because a hospital has shown its rollback."""
-        # A known issue: the hub cannot tell which of its two epochs the proof concerns.
-        loss_count = self._assumption_loss_count
-        is_later = loss_count is not None and counts.hub_loss_count > loss_count
-        is_ambiguous = is_later and is_hub_rolled_back
-        if self._has_undeclared_loss or is_ambiguous or all(self._list_new_faults(counts)):
+        if self._has_undeclared_loss or all(self._list_new_faults(counts)):
             self._origins.add(origin)
 
     def observe_network_sync(self):
         """Every hospital has synced with the hub's generation, so none has a further proof."""
-        self._has_undeclared_loss, self._assumption_loss_count = False, None
+        self._has_undeclared_loss = False
 
     def observe_confirmation(self):
         self._confirmed_counts = self._synced_counts
@@ -98,14 +92,6 @@ class LossExcuses:
         """counts are those at the start of the session."""
         if all(self._list_new_faults(counts)) and not self._has_new_loss_entry:
             self._has_undeclared_loss = True
-        # The first epoch of each group is its founding.
-        has_restarted = min(counts.own_epoch_count, counts.hub_epoch_count) > 1
-        if (
-            has_restarted
-            and all(self._list_new_faults(counts)[:2])
-            and not self._has_new_loss_entry
-        ):
-            self._assumption_loss_count = counts.hub_loss_count
         self._synced_counts, self._has_new_loss_entry, self._has_ended_record = counts, False, False
         missing_hashes = self._record_hashes - model.record_hashes
         self._ended_hashes = set(filter(is_receipted, missing_hashes))

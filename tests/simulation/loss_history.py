@@ -15,7 +15,6 @@ class LossHistory:
     def __init__(self, simulation, owners):
         # By group name.
         self.counts, self.erased_groups = collections.Counter(), set()
-        self.latest_kinds = {}
         # Called with an owner, and with whether some disk shows its double loss.
         self.on_double_loss = lambda owner, is_detectable: None
         # The owners of which the hub has only receipts of an earlier release.
@@ -31,7 +30,6 @@ class LossHistory:
     def observe_loss(self, group, kind, owners=None):
         """owners limits a loss of the hub to some ledgers."""
         self.counts[group] += 1
-        self.latest_kinds[group] = kind
         if kind == "erasure":
             self.erased_groups.add(group)
         for holders in self._partial_holders.values():

@@ -41,8 +41,8 @@ def test_a_read_after_a_rollback_finds_a_later_result(pause_seconds, has_own_cop
         require_outcome(scenario.run_task(read_run_state()), "complete")
 
 
-@mark_known_issue("the hub cannot tell which of its two epochs a proof concerns")
-def test_a_rollback_to_just_after_a_power_loss_stops_no_intact_hospital():
+@pytest.mark.parametrize("history", ["absent", "synced", "restarted"])
+def test_a_rollback_to_just_after_a_power_loss_stops_no_intact_hospital(history):
     with open_scenario(1) as scenario:
         deployment, simulation = scenario.deployment, scenario.simulation
         assert len(deployment.owners) == 3
@@ -58,12 +58,19 @@ def test_a_rollback_to_just_after_a_power_loss_stops_no_intact_hospital():
         simulation.run_for(15)
         assert not scenario.get_budget().needs_confirmation
         image = deployment.create_backup("hub")
-        # A third hospital stays absent, and so could still prove a loss at the power failure.
-        for replica in scenario.list_replicas(deployment.owners[1]):
-            replica.resume()
+        if history == "restarted":
+            for replica in scenario.list_replicas("hub"):
+                replica.lose_power()
+            for replica in scenario.list_replicas("hub"):
+                replica.start()
+        # A third hospital that stays absent could still prove a loss at the power failure.
+        for owner in deployment.owners[1 : 2 if history == "absent" else 3]:
+            for replica in scenario.list_replicas(owner):
+                replica.resume()
+        simulation.run_for(10)
         scenario.run_task(
             scenario.workload.set_policy(deployment.owners[1], {"escrow_allowance": 1})
         )
         deployment.restore_backup("hub", image, is_marked=False)
         simulation.run_for(15)
-        require_outcome(scenario.get_budget().needs_confirmation, False)
+        assert not scenario.get_budget().needs_confirmation

@@ -187,6 +187,7 @@ def _keep_assumptions(end_generation, generations, is_history_lost):
     end_generation(generations, is_history_lost)
     for record in records:
         record.assumes_no_loss = True
+    generations._store.execute("DELETE FROM settings WHERE name LIKE 'assumption_generation/%'")
 
 
 def _list_every_run(start_session, state, *arguments):

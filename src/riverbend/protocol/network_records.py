@@ -47,3 +47,6 @@ class NetworkRecords(msgspec.Struct, frozen=True):
     uncertain_names: list[Name] = []
     # The requests whose entry of catalogs too few hospitals have stored.
     uncertain_catalog_ids: list[Name] = []
+    # The hub's current generation and its last predecessors. A hospital that has stored these has
+    # already shown whatever the hub had lost before each of them.
+    generations: list[Count] = []

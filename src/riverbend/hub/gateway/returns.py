@@ -166,6 +166,7 @@ class ReturnApi:
             uncertain_names=records.uncertain_names,
             is_restored=call.is_restored,
             uncertain_catalog_ids=records.uncertain_catalog_ids,
+            generations=records.generations,
         )
         for signed in records.memberships:
             with _skip_invalid_record(caller):

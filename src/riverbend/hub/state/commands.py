@@ -331,6 +331,7 @@ class MergeNetworkRecords(Command, frozen=True):
     uncertain_names: list[Name] = []
     is_restored: bool = False
     uncertain_catalog_ids: list[Name] | None = None
+    generations: list[Count] = []
 
 
 class ReopenRun(FencedCommand, frozen=True):

@@ -19,6 +19,9 @@ from riverbend.transport.identity import Identity, read_issue_number
 # Exceeds the position of every ledger record.
 _FUTURE_POSITION = 2**62
 
+# After more epochs than this, a proof of a rollback counts against every assumption again.
+_MAX_GENERATION_COUNT = 32
+
 
 class OwnerRecord(msgspec.Struct, array_like=True):
     """An owner's latest session, and the state of the hub's copy of its ledger."""
@@ -353,6 +356,16 @@ class OwnerTable:
         self._store.set_setting("records_version", self._store.get_setting("records_version") + 1)
         self._network_records = None
 
+    def _read_generations(self) -> list[int]:
+        encoded = self._store.fetch_value("SELECT value FROM settings WHERE name = 'generations'")
+        return decode(encoded, list[int]) if encoded else []
+
+    def add_generation(self, generation: int) -> None:
+        """Append to NetworkRecords.generations. No session is open, so the version can stay."""
+        generations = [*self._read_generations(), generation][-_MAX_GENERATION_COUNT:]
+        self._store.set_setting("generations", encode(generations))
+        self._network_records = None
+
     def get_network_records(self) -> NetworkRecords:
         """Return what every hospital stores for the hub."""
         if self._network_records is None:
@@ -370,6 +383,7 @@ class OwnerTable:
                     name for name, item in records if item.removal_version or item.admission_version
                 ],
                 uncertain_catalog_ids=sorted(self.catalog_versions),
+                generations=self._read_generations(),
             )
         return self._network_records
 

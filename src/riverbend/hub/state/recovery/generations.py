@@ -18,6 +18,8 @@ from riverbend.transport.identity import Identity, RevocationList
 
 # Far above any time in Unix milliseconds, and far below the largest Count.
 _MAX_UNVERIFIED_NUMBER = 2**53
+# With an owner's name, the setting of the last generation in which it has set assumes_no_loss.
+_ASSUMPTION_PREFIX = "assumption_generation/"
 
 
 class Generations:
@@ -47,6 +49,7 @@ class Generations:
         """Start a generation with a random id, unless one has started in this epoch."""
         if not self.current:
             self._set_generation(generation)
+            self._owners.add_generation(generation)
             self._set_sync_window(True)
 
     def _set_generation(self, generation: int) -> None:
@@ -101,13 +104,16 @@ class Generations:
                 )
                 self._owners.unsaved_names.add(name)
 
-    def report_double_losses(self, reporter: str) -> None:
+    def report_double_losses(self, reporter: str, known_generations: list[int]) -> None:
         """Make each hospital that took this rollback for a power loss append a LossEntry.
 
         It may have been rolled back too. An origin that is not its own stands for that history.
+        reporter has returned its records in or after each of known_generations, so its proof is of
+        a later rollback than those.
         """
         for name, record in sorted(self._owners.records.items()):
-            if record.assumes_no_loss:
+            generation = self._store.get_setting(_ASSUMPTION_PREFIX + name)
+            if record.assumes_no_loss and generation not in known_generations:
                 record.assumes_no_loss = False
                 self._owners.add_origins(name, [self.current.to_bytes(8)])
                 self._owners.unsaved_names.add(name)
@@ -135,7 +141,9 @@ class Generations:
         """Add the roster and the memberships that a hospital has stored."""
         owners, holder = self._owners, command.owner
         record = owners.get_session(holder, command.session)
-        record.assumes_no_loss |= command.assumes_no_loss
+        if command.assumes_no_loss:
+            record.assumes_no_loss = True
+            self._store.set_setting(_ASSUMPTION_PREFIX + holder, self.current)
         known_names = owners.get_network_records().roster
         lost_names = {name for name in command.roster if name not in known_names}
         if lost_names and not owners.is_synced(holder):
@@ -152,7 +160,7 @@ class Generations:
         # A synced hospital has told all that it knew. Its own restore can bring back other records.
         if lost_names and not owners.is_synced(holder):
             self._record_loss(holder)
-            self.report_double_losses(holder)
+            self.report_double_losses(holder, command.generations)
             for name in sorted(lost_names):
                 self.lose_copy(name, keeps_session=name == holder)
         for name in sorted(command.roster.keys() & owners.records.keys()):
