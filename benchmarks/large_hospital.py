@@ -17,14 +17,11 @@ from benchmarks.load import LoadGenerator
 from benchmarks.machine import describe_hardware, describe_memory
 from benchmarks.measurement import BurstRecord, measure_burst, print_burst, print_result
 from benchmarks.series import check_bursts
-from benchmarks.workload import find_request_files, plan_burst
+from benchmarks.workload import plan_burst
 from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.provisioning import ClusterSettings
-from riverbend.model.request_file import load_request_draft
-from riverbend.owner.compute.plan_cache import select_plan_groups
-from riverbend.query.compiler import compile_statistic
-from riverbend.storage.array_groups import ArrayGroup, count_nominal_bytes
 from riverbend.storage.format import SEGMENT_ROW_COUNT
+from riverbend.storage.tiles.groups import count_segment_bytes
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.cores import count_cores
 
@@ -43,7 +40,7 @@ def _build_parser() -> argparse.ArgumentParser:
         nargs="+",
         default=[1.0, 0.4],
         metavar="SHARE",
-        help="for each, a new cluster whose nodes hold that share of the arrays that are read",
+        help="for each, a new cluster whose nodes hold that share of all tiles",
     )
     parser.add_argument(
         "--outage-seconds",
@@ -56,15 +53,10 @@ def _build_parser() -> argparse.ArgumentParser:
     return parser
 
 
-def count_read_bytes(settings: ClusterSettings, arguments: argparse.Namespace) -> int:
-    """Return the nominal size of the arrays that the statistics read at the largest hospital."""
-    groups: dict[int, ArrayGroup] = {}
-    schema = settings.schema
-    for path in find_request_files(arguments.statistics, schema.name, arguments.request_directory):
-        plan = compile_statistic(load_request_draft(path).statistic, schema)
-        groups |= select_plan_groups(plan, schema)
+def count_tile_bytes(settings: ClusterSettings) -> int:
+    """Return the nominal size of all tiles of the largest hospital."""
     segment_count = math.ceil(max(settings.row_counts) / SEGMENT_ROW_COUNT)
-    return segment_count * count_nominal_bytes(groups.values())
+    return segment_count * count_segment_bytes(settings.schema)
 
 
 def measure_bursts(cluster: LocalCluster, arguments: argparse.Namespace) -> dict[str, BurstRecord]:
@@ -106,7 +98,7 @@ def main(argument_list: Sequence[str] | None = None) -> int:
 
     arguments = options.parse_arguments(_build_parser(), argument_list)
     settings, problems, summaries = options.build_settings(arguments), [], []
-    read_bytes = count_read_bytes(settings, arguments)
+    read_bytes = count_tile_bytes(settings)
     for share in arguments.memory_shares:
         memory_bytes = math.ceil(share * read_bytes)
         print(f"{arguments.rows:,} rows; data_memory_bytes is {share:.0%} of {read_bytes:,}")

@@ -41,6 +41,22 @@ Let L be the number of layouts. A patient's height in a partition is her highest
 The offsets follow from the hospital's secret, so a repeated import draws nothing new.
 The bound over all patients is the earlier 1/32. But a patient of 200 rows now passes a threshold with up to 1.2%, where it was 0.04%, and the earlier capacity passed none while under a tenth of the rows were heavy.
 
+## Results
+
+These are CPU ms on three synthetic segments of 7 million rows, each the least of three scans on a busy machine. Pairs are the mean and the median over a set's statistics.
+The earlier time is the same count at the earlier capacity.
+
+| | `validation` | `unseen` |
+|---|---|---|
+| Light tiles of a segment | 2.20, 0.98 | 3.11, 2.46 |
+| Its heavy tiles, unpadded | 0.19, 0.09 | 0.26, 0.26 |
+| Padded, before | 5.56, 2.58 | 8.76, 3.10 |
+| **Padded, now** | **0.86, 0.30** | **1.40, 0.63** |
+| The pool, once for a run | 3.12, 1.41 | 4.95, 1.71 |
+
+Scaled to 19 segments, heavy tiles are 34% of the mean scan of `validation`, where they were 72%. **The aim of a fifth is missed.**
+One searched join is half of that, since its count is 20 times its time on these rows. Without it the share is 22%.
+
 ## Rejected
 
 | Option | Reason |
@@ -51,3 +67,7 @@ The bound over all patients is the earlier 1/32. But a patient of 200 rows now p
 | Running heavy tiles inside a round's margin | The noise's offset is exactly what makes it positive with a probability of 1 − 1e-16, so none of it is spare. |
 | Padding each tile only to its worst case less p / 2 | It needs classes with a secret order, whose partly filled tiles take back most of the gain. |
 | Sleeping in place of the spin | On a shared core, the wait then follows the real CPU time. |
+| A public number of tiles for patients of 129 to 256 rows, which run unpadded | She then changes one tile, by its variable cycles, which fits p for most plans. It would save an estimated 8% of a large scan for 3% more memory, and nothing for searches, whose p it raises by half. |
+| Counting a column's memory once in a shared pass | It saves an estimated 4% of a scan, but the bound would rest on what stays in the second-level cache. |
+
+Not built: a class of its own for patients over 2,048 rows, whose threshold counts patients. While they are few it needs one tile, so the least pool would have 20,000 steps in place of 32,768.

@@ -24,12 +24,9 @@ and 1.98 by a power of two for each table, since each class has a partly filled 
 A patient with over 128 rows of a table is in tiles that take a fixed time. With limits of 512, 256, 128 and 64, the median p of 130 compiled statistics was counted as 39, 20, 9.9 and 5.1 µs,
 and 0.4, 2.0, 6.8 and 17.7% of the synthetic rows were heavy. The other figures in this entry are for 512.
 
-Their capacity is `patient_row_limit` steps plus the heavy rows over 32, rounded up at secret thresholds that lie
+[heavy-tiles.md](heavy-tiles.md) has their capacity. The first one was `patient_row_limit` steps plus the heavy rows over 32, rounded up at secret thresholds that lie
 524,288 rows apart. Up to 786,432 heavy rows in a segment pass none. A fixed share that refuses further rows was rejected, since 0.5 accepts them.
 The thresholds come from the hospital's secret. With the salt, every import would draw them again.
-
-That is 57,344 steps in each segment of `visits`, or 23% of a full one. At about 50 ns for a worst-case step it takes 2.9 ms, which is more than the light tiles do. It is also paid by a scan of a small partition.
-The limit's 16,384 steps cannot be rounded away, since one patient would then decide the capacity. One heavy region for the whole snapshot would pay them and the distance once, which would about halve the time. It needs a stored format.
 
 ## Indexes
 
@@ -60,3 +57,30 @@ The 15 `omop` statistics of the examples and benchmarks read 15.5 bytes per row,
 Tiles are derived at load. It is the only option within the disk target that the interpreter can still read, and old snapshots need it in any case.
 Two thirds of the time are NumPy's gathers. The price is a cold load that is 12 times slower after padding, and about 0.5 GB for each concurrent one.
 That rules out a quick restart and data beyond memory, so new imports should store tiles once the interpreter is gone.
+
+## Faster loads
+
+These are for all 42 chunks of a segment of 7 million rows, on a saturated machine.
+
+| Change | Before | After |
+|---|---|---|
+| The process is forked from the workers' template, and so imports nothing | 0.25 CPU s for each load | A load of 5,000 rows takes 20 to 60 ms in all |
+| It keeps freed memory, as that template does, and verifies the files' ranges itself | About 3 CPU s | 1.5 to 2.1, and up to 3.6 on pages that the host had taken back |
+| Padding for that | 7 s | 3.3 s |
+| A size class for snapshots below a secret threshold of 0.5 to 1 million rows | The same 3.3 s | 0.44 s |
+
+A smaller class would pad the tests' datasets to milliseconds, but the highest patient would pass its threshold with a probability of over 1/32.
+Half of the remaining time is gathers, mostly cache misses in the index of diagnoses. Its order takes 0.45 s, again in each load that adds a column.
+With whole huge pages, all tiles take 49 bytes per row, which is 1.33 times the stored arrays. **That misses the aim of 1.25** if plans read every column in every layout.
+
+## Restarts
+
+A restart would derive all tiles again. They now stay in another process's descriptors.
+
+| Holder | Verdict |
+|---|---|
+| **systemd's descriptor store** | It survives the kill of the whole unit, and is freed when the unit stops. Only its protocol is tested, against a stand-in. |
+| **A keeper process in its own session** | For nodes without systemd, with the same messages. It ends by a timeout, since nothing tells it of a stop. |
+| The workers' template | It is killed with its node. |
+| One socket with the descriptors in flight | The holder would need only one descriptor. But the limit on descriptors in flight is for each user, and workers get their chunks the same way. |
+| Tiles in files | They would also survive a power loss, but take 2.3 times the disk while the interpreter needs the stored arrays. |

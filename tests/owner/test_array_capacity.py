@@ -16,8 +16,8 @@ from riverbend.owner.compute.memory_shares import (
     divide_beside_arrays,
     limit_data_bytes,
 )
-from riverbend.storage.array_groups import list_array_groups
 from riverbend.storage.format import SEGMENT_ROW_COUNT
+from riverbend.storage.tiles.groups import list_chunk_groups
 from tests.data.samples import SCHEMA
 
 GIB = 1 << 30
@@ -31,7 +31,9 @@ def place_all_groups(memory_bytes, segment_count, replicas="abc"):
     capacity = tasks.ArrayCapacity(choose_data_bytes(memory_bytes, worker_count), 32_000)
     resources = ReplicaResources(worker_count, frozenset([SNAPSHOT_ID]), capacity)
     working_set.replicas = dict.fromkeys(replicas, resources)
-    groups = tuple(enumerate(list_array_groups(SCHEMA)))
+    groups = tuple(
+        x for x in enumerate(list_chunk_groups(SCHEMA)) if x[1].layout_number is not None
+    )
     limits = tasks.PlanLimits(0, 1, numbered_groups=groups, segment_count=segment_count)
     working_set.place_segments([(SNAPSHOT_ID, limits)])
     return working_set, limits
