@@ -10,6 +10,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [What one patient's time includes](patient-time.md)
 - [Regression in noised rounds](model-fits.md)
 - [Declared life tables and rates](declared-analyses.md)
+- [Adjusted comparisons and heterogeneity](comparisons.md)
 - [Intervals in Table 1, and stopping a hopeless fit](table-one-and-early-stops.md)
 - [An independent measurement of the intervals' coverage](model-coverage.md)
 - [Catalogs and the library](catalog.md)

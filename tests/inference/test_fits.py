@@ -16,6 +16,7 @@ import pytest
 from msgspec.structs import replace
 
 import riverbend
+from benchmarks import comparisons
 from benchmarks.deployment import find_snapshots
 from benchmarks.models import COHORT_SQL, RESPONSES, fit_pooled
 from riverbend import inference
@@ -27,6 +28,11 @@ from riverbend.storage.snapshot import open_snapshot
 from tests.cli.conftest import cli  # noqa: F401
 from tests.console.studies import approve_study, submit_study
 from tests.deploy.waiting import wait_until
+from tests.inference.test_comparisons import (
+    assert_equals_statsmodels,
+    compute_overlap_weights,
+    read_interval,
+)
 from tests.query.harness import load_plain_database
 
 HOSPITALS = ["hospital-01", "hospital-02", "hospital-03"]
@@ -116,6 +122,50 @@ def test_fit_equals_the_pooled_fit_and_costs_one_epsilon(cluster, rika, family):
     for other in (repeated, rika.get_fit(fit.run_ids[0]), pickle.loads(pickle.dumps(fit))):
         assert other.intervals == fit.intervals
     assert list_spending(cluster, request) == list(fit.charges.values()) == [EPSILON] * 3
+
+
+def test_comparison_equals_statsmodels_under_one_approval(cluster, rika, cli):  # noqa: F811
+    request = approve_request(
+        cluster, rika, sql=comparisons.COHORT_SQL, comparison=comparisons.COMPARISON
+    )
+    comparison = rika.compare_groups(request.id, deadline_seconds=DEADLINE_SECONDS)
+    assert list_spending(cluster, request) == [EPSILON] * 3
+    design = build_design(request.document.draft.statistic)
+    paths = find_snapshots(cluster, cluster.get_node_names())
+    frames = {
+        name: load_plain_database(open_snapshot(paths[name])).execute(comparisons.COHORT_SQL).df()
+        for name in HOSPITALS
+    }
+    pooled = pandas.concat(frames.values(), ignore_index=True)
+    assert_equals_statsmodels(comparison.differences, comparison.ratios, design, pooled)
+    frame = frames["hospital-02"]
+    weights = compute_overlap_weights(design, frame)
+    expected = weights[frame.admitted] @ (frame.treated[frame.admitted] * 2 - 1) * 2 / weights.sum()
+    keys = {"hospital": "hospital-02", "outcome": "admitted"}
+    estimate, low, high = read_interval(comparison.differences_by_hospital, **keys)
+    assert estimate == pytest.approx(expected, abs=(high - low) / 40)
+    forest = inference.estimate_heterogeneity(comparison.ratios_by_hospital)
+    assert [row["hospital"] for row in forest.rows[:5]] == [*HOSPITALS, "all", "random effects"]
+
+    assert pickle.loads(pickle.dumps(comparison)).balance == comparison.balance
+    report = rika.build_report(comparison.run_ids[0])
+    assert "overlap weights" in report.methods and "Balance" in report.to_html()
+    options = "--fit-id", comparison.id, "--profile", cluster.get_profile_path("rika")
+    arguments = "comparison", "run", request.id, *options
+    assert cli.read_json(*arguments)["ratios"][0] == comparison.ratios.rows[0]
+    assert list_spending(cluster, request) == [EPSILON] * 3
+    fields = {"title": "T", "purpose": "P", "datasets": DATASETS, "epsilon": 1000, "max_runs": 1}
+    fields |= {"sql": comparisons.COHORT_SQL, "comparison": comparisons.COMPARISON}
+    assert [row["outcome"] for row in rika.dry_run(fields).rows] == fields["comparison"]["outcomes"]
+
+
+def test_compare_groups_refuses_a_model_before_any_charge(cluster, rika, cli):  # noqa: F811
+    request = approve_model(cluster, rika)
+    with pytest.raises(riverbend.InvalidRequestError, match=r"no \[comparison\]"):
+        rika.compare_groups(request.id, PARAMETERS)
+    options = "--profile", cluster.get_profile_path("rika")
+    assert "no [comparison]" in cli.read_error(3, "comparison", "run", request.id, *options)
+    assert list_spending(cluster, request) == [0] * 3
 
 
 @pytest.mark.parametrize("round_number", [1, 3, 5])

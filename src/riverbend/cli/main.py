@@ -35,6 +35,7 @@ COMMANDS = {
     "catalog": "Query published catalogs, at no charge and without an approval.",
     "library": "List the requests that every researcher may run; submit the starter set.",
     "model": "Fit regression models.",
+    "comparison": "Compare two groups, adjusted by overlap weights.",
     "cohort": "Convert a cohort definition from ATLAS to SQL.",
     "dataset": "Import datasets; show budgets, ledgers and policies.",
     "console": "Serve your web console on this machine.",

@@ -20,7 +20,7 @@ from riverbend.inference.regression import (
     find_early_failure,
 )
 from riverbend.inference.rounds import Round, build_round, list_noise_variances
-from riverbend.model.design import FIT_ID, build_design
+from riverbend.model.design import FIT_ID, Design, build_design
 from riverbend.model.epsilon import parse_epsilon, to_decimal
 from riverbend.protocol.fits import get_round_number
 from riverbend.views.blocks import Block, Fields
@@ -32,7 +32,7 @@ if TYPE_CHECKING:
     from matplotlib.figure import Figure
 
 
-_OBJECT_NAMES = ("request", "table", "effects", "_charge_notices", "_lacks_retry", "_stop_reason")
+_OBJECT_NAMES = ("request", "table", "effects")
 
 
 class _RoundResult(NamedTuple):
@@ -63,12 +63,12 @@ def _group_rounds(results: Sequence[Result]) -> list[_RoundResult]:
     return [_RoundResult(list(group)) for _, group in groups]
 
 
-def read_rounds(results: Sequence[Result]) -> list[Round]:
-    """Return the rounds, each summed over only the hospitals that contributed to all of them.
+def read_rounds(results: Sequence[Result], owners: Sequence[str] = ()) -> list[Round]:
+    """Return the rounds, summed over owners, by default the hospitals that contributed to all.
 
     In results, a retry follows the first run of its round.
     """
-    owners = list_common_contributors(results)
+    owners = owners or list_common_contributors(results)
     rounds: list[Round] = []
     for item in _group_rounds(results):
         request, run, partials = item.results[0].request, item.results[0].run, item.partials
@@ -154,7 +154,8 @@ class Fit:
             failure = "sql gives several rows for some patients: group its rows by patient"
             estimate, cutoff_notices = ModelEstimate({}, failure), []
         else:
-            estimate = estimate_model(design, read_rounds(results))
+            estimate = self._estimate_model(design, read_rounds(results))
+        self._estimate = estimate
         self.failure, self.is_converged = estimate.failure, estimate.failure is None
         count = estimate.counts.get("patients")
         self.patient_count = max(round(count.value), 0) if count else None
@@ -169,6 +170,10 @@ class Fit:
         self.standard_errors = {term: row["standard_error"] for term, row in rows.items()}
         self.p_values = {term: row["p_value"] for term, row in rows.items()}
 
+    @staticmethod
+    def _estimate_model(design: Design, rounds: Sequence[Round]) -> ModelEstimate:
+        return estimate_model(design, rounds)
+
     @property
     def is_finished(self) -> bool:
         """Whether no further round or retry can follow."""
@@ -178,7 +183,8 @@ class Fit:
 
     def to_dict(self) -> dict[str, object]:
         """Return the attributes that are plain values, and the notices."""
-        fields = {name: value for name, value in vars(self).items() if name not in _OBJECT_NAMES}
+        names = (name for name in vars(self) if name not in _OBJECT_NAMES and name[0] != "_")
+        fields = {name: getattr(self, name) for name in names}
         return fields | {"notices": self.table.notices}
 
     def to_csv(self) -> str:

@@ -7,7 +7,7 @@ import hashlib
 import os
 import sys
 from collections.abc import Callable, Mapping, Sequence
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, NamedTuple, cast
 
 from riverbend.client import models
 from riverbend.client.margin_steps import (
@@ -22,6 +22,7 @@ from riverbend.client.result import Result
 from riverbend.client.retries import list_missed_datasets
 from riverbend.model.design import FIT_ID, FIT_ROUND, build_design, split_epsilon
 from riverbend.model.epsilon import to_decimal
+from riverbend.model.formula import require_comparison
 from riverbend.model.request_file import parse_dataset_names
 from riverbend.model.statistic import EncodedParameters, encode_parameters
 from riverbend.protocol.ballots import MinContributors, ReleaseRounds, encode_min_contributors
@@ -44,6 +45,7 @@ from riverbend.system.errors import (
 from riverbend.system.text import quote_value
 
 if TYPE_CHECKING:
+    from riverbend.client.comparison import Comparison
     from riverbend.client.fit import Fit
     from riverbend.client.report import Report
 
@@ -101,7 +103,8 @@ class FittingClient(ResearcherClient):
         _is_id_new is the second value of choose_fit_id. Without _is_delivered, the caller calls
         mark_fit_delivered after its output, and until then a call with equal arguments joins it.
         """
-        from riverbend.client.fit import Fit, find_stop_reason, list_common_contributors
+        from riverbend.client.comparison import read_fit
+        from riverbend.client.fit import find_stop_reason, list_common_contributors
 
         encode_min_contributors(min_contributors)
         question = await self._build_question(request_id, parameters, datasets)
@@ -145,7 +148,7 @@ class FittingClient(ResearcherClient):
                     owners = list_common_contributors(results)
                     if not (names := [name for name in names if get_owner(name) in owners]):
                         break
-            fit = await asyncio.to_thread(Fit, results)
+            fit = await asyncio.to_thread(read_fit, results)
         except BaseException as error:
             self._taken_fit_ids.discard((question.request_id, fit_id))
             if isinstance(error, ConflictError) and str(error).startswith(LOST_KEY_MESSAGE):
@@ -162,6 +165,24 @@ class FittingClient(ResearcherClient):
         if _is_delivered:
             await self.mark_fit_delivered(fit)
         return fit
+
+    async def compare_groups(
+        self,
+        request_id: str,
+        parameters: Mapping[str, object] | None = None,
+        datasets: Sequence[str] | None = None,
+        deadline_seconds: float = DEFAULT_DEADLINE_SECONDS,
+        fit_id: str | None = None,
+        *,
+        min_contributors: MinContributors = None,
+        on_progress: Callable[[int, int], None] | None = None,
+    ) -> "Comparison":
+        """Run an integrated request's [comparison]. It spends and continues as fit_model does."""
+        request = await self.get_request_document(await self.resolve_id("request", request_id))
+        require_comparison(request.draft.statistic.model)
+        arguments = request_id, parameters, datasets, deadline_seconds, fit_id
+        fit = self.fit_model(*arguments, min_contributors=min_contributors, on_progress=on_progress)
+        return cast("Comparison", await fit)
 
     async def choose_fit_id(
         self,
@@ -206,7 +227,7 @@ class FittingClient(ResearcherClient):
 
     async def get_fit(self, run_id: str) -> "Fit":
         """Return the fit of which run_id is a round, as far as it has come. It spends nothing."""
-        from riverbend.client.fit import Fit
+        from riverbend.client.comparison import read_fit
 
         run = await self.get_run(run_id)
         request = await self.get_request_document(run.request_id)
@@ -223,7 +244,7 @@ class FittingClient(ResearcherClient):
                 )
         if not results:
             raise NotFoundError(f"the fit of run {run.id} has no first round")
-        return await asyncio.to_thread(Fit, results)
+        return await asyncio.to_thread(read_fit, results)
 
     async def build_report(self, run_id: str) -> "Report":
         """Return the report of a run, or of the fit of which it is a round. It spends nothing."""

@@ -9,7 +9,6 @@ from riverbend.aggregator.description import ErrorEstimate, estimate_errors
 from riverbend.model.analyses import Analysis, Survival
 from riverbend.model.design import (
     FIT_ID,
-    FIT_ROUND,
     LAST_PERIOD,
     CohortSize,
     build_design,
@@ -57,15 +56,26 @@ def describe_model(
     periods = f" Some are split into {LAST_PERIOD + 1} periods of follow-up." * bool(
         design.period_sums
     )
+    subject, arms = _FAMILY_DESCRIPTIONS[design.model.family].format(design.formula), []
+    if outcomes := ", ".join(design.formula.compared_columns):
+        treatment = design.formula.outcome
+        subject = (
+            f"A comparison of {outcomes} between patients with and without {treatment}, who are "
+            f"weighted by a logistic regression of {treatment} on"
+        )
+        arms = [
+            "Every round has the size and the covariates' sums of each of the two groups. Only the "
+            f"last round weights them, and only it has the sums of {outcomes}."
+        ]
     lines = [
-        f"{_FAMILY_DESCRIPTIONS[design.model.family].format(design.formula)} {', '.join(terms)}. "
-        "These are the author's names for columns of the SQL.",
+        f"{subject} {', '.join(terms)}. These are the author's names for columns of the SQL.",
         *cohort,
         f"One fit takes {format_count(design.model.round_count, 'round')}, and counts as one run. "
         "Its rounds together spend the request's epsilon, and the hospital answers each only once.",
         f"A round releases {release.value_count:,} sums over all selected patients, each with "
         f"{release.mechanism.capitalize()} noise. They add up products of these columns and of the "
         f"model's predictions.{periods} No patient's row or prediction leaves.",
+        *arms,
         "A patient adds at most one clamped value to each sum, so the noise hides her whatever "
         "coefficients the researcher sends.",
     ]
@@ -118,16 +128,22 @@ def dry_run_model(
     prepared: "PlanExecutor",
     parameters: Mapping[str, object],
 ) -> "Estimates":
-    """Return the coefficients of a fit in which every dataset has the rows of prepared."""
+    """Return a fit's coefficients or differences, if every dataset has the rows of prepared."""
     from riverbend.inference.coefficients import tabulate_coefficients
-    from riverbend.inference.simulation import simulate_fit
+    from riverbend.inference.comparisons import check_overlap, compare_outcomes
+    from riverbend.inference.simulation import simulate_rounds
 
     statistic, count = draft.statistic, len(draft.datasets)
 
     def compute_totals(values: dict[str, str]) -> "NDArray[numpy.int64]":
         domains = statistic.parameters
-        encoded = encode_parameters(domains, {**parameters, **values, FIT_ID: "0", FIT_ROUND: 1})
+        encoded = encode_parameters(domains, {**parameters, **values, FIT_ID: "0"})
         return prepared.execute(decode_parameters(domains, encoded)) * count
 
-    estimate = simulate_fit(statistic, release, compute_totals, draft.epsilon, count)
-    return tabulate_coefficients(build_design(statistic).model, estimate, [])
+    rounds, estimate = simulate_rounds(statistic, release, compute_totals, draft.epsilon, count)
+    if (design := build_design(statistic)).arm_sums:
+        estimate = check_overlap(design, rounds[-1], estimate)
+    table = tabulate_coefficients(design.model, estimate, [])
+    if design.arm_sums:
+        return compare_outcomes(design, rounds, estimate, table.notices).differences
+    return table

@@ -106,12 +106,7 @@ def format_revised_request(draft: RequestDraft) -> str:
         **format_named_tables(statistic.cohorts or {}, statistic.code_lists or {}),
     }
     if model := statistic.model:
-        fields["model"] = {
-            "family": model.family,
-            "formula": model.formula,
-            "rounds": model.round_count,
-            **({"stop_early": False} if model.runs_all_rounds else {}),
-        }
+        fields[model.section] = model.get_entries()
     if analysis := statistic.analysis:
         fields[analysis.section] = analysis.get_entries()
     present_fields = {name: value for name, value in fields.items() if value}

@@ -118,6 +118,7 @@ class Client:
     submit_library = _wrap_method(AsyncClient.submit_library)
     submit_row_histogram = _wrap_method(AsyncClient.submit_row_histogram)
     fit_model = _wrap_method(AsyncClient.fit_model)
+    compare_groups = _wrap_method(AsyncClient.compare_groups)
     choose_fit_id = _wrap_method(AsyncClient.choose_fit_id)
     mark_fit_delivered = _wrap_method(AsyncClient.mark_fit_delivered)
     get_fit = _wrap_method(AsyncClient.get_fit)

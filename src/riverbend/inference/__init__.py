@@ -1,6 +1,7 @@
 """Estimators, tests and models on released values. See docs/studies.md."""
 
 from riverbend.inference.estimates import Estimates
+from riverbend.inference.heterogeneity import estimate_heterogeneity
 from riverbend.inference.measures import (
     estimate_mean,
     estimate_mean_difference,
@@ -25,6 +26,7 @@ __all__ = [
     "build_table_one",
     "compute_log_rank",
     "estimate_cumulative_incidence",
+    "estimate_heterogeneity",
     "estimate_mean",
     "estimate_mean_difference",
     "estimate_odds_ratio",

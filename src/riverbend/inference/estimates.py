@@ -38,6 +38,8 @@ class Estimates:
     notices: Sequence[str] = field(default_factory=list)
     # How plot() draws the rows: as a forest plot on either scale, or as curves over the last key.
     style: Literal["linear", "ratio", "curve"] = "linear"
+    # What the plot says that the intervals cover.
+    error_sources: str = "sampling error and privacy noise"
 
     @property
     def columns(self) -> list[str]:
@@ -69,7 +71,8 @@ class Estimates:
         """Draw a forest plot, or survival curves. This needs the notebook extra."""
         from riverbend.inference.plots import plot_estimates
 
-        return plot_estimates(self.title, self.keys, self.rows, self.notices, self.style)
+        notes = [f"95% intervals for {self.error_sources}.", *self.notices]
+        return plot_estimates(self.title, self.keys, self.rows, notes, self.style)
 
     def list_blocks(self) -> list[Block]:
         """Return the report that a terminal or a notebook shows."""

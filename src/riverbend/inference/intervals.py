@@ -137,6 +137,12 @@ def bound_mean(mean: Noised, deviation: Noised, total: Noised, z: float) -> Inte
     return Interval(mean.value, mean.value - margin, mean.value + margin)
 
 
+def bound_normal(value: float, variance: float, low: float, high: float) -> Interval:
+    """Return the 95% interval of a normal estimate, whose true value is from low to high."""
+    margin = Z_95 * math.sqrt(variance)
+    return Interval(*(min(max(value + item, low), high) for item in (0, -margin, margin)))
+
+
 def bound_deviation(variance: Noised, sampling_unit: float, z: float) -> Interval:
     """Return the root of `variance`, an estimate whose sampling variance is sampling_unit times it.
 

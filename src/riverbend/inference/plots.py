@@ -19,7 +19,7 @@ MAX_FOREST_ROW_COUNT = 200
 
 
 def plot_estimates(
-    title: str, keys: Sequence[str], rows: Rows, notices: Sequence[str], style: str
+    title: str, keys: Sequence[str], rows: Rows, notes: Sequence[str], style: str
 ) -> ResultFigure:
     """Return the figure of Estimates.plot."""
     if not any(row.get("estimate") is not None for row in rows):
@@ -28,7 +28,6 @@ def plot_estimates(
         raise InvalidRequestError(
             f"a forest plot has at most {MAX_FOREST_ROW_COUNT} rows, got {len(rows):,}"
         )
-    notes = ["95% intervals for sampling error and privacy noise.", *notices]
     lines = [line for note in notes for line in textwrap.wrap(escape_for_terminal(note), 120)]
     height = (4.5 if style == "curve" else 1.2 + 0.3 * len(rows)) + 0.15 * len(lines)
     with use_plain_text():

@@ -64,6 +64,15 @@ class NoisedCount(NamedTuple):
     deviation: float
 
 
+class NewtonStep(NamedTuple):
+    """The step of the features' coefficients from those that the last round sent."""
+
+    values: Array
+    noise_covariance: Array
+    # The mean square by which it changes the linear predictor.
+    distance: float
+
+
 @dataclass(frozen=True)
 class ModelEstimate:
     """Coefficients in the units of the columns, or the `failure` because of which there are none.
@@ -84,6 +93,8 @@ class ModelEstimate:
     unbounded_ends: frozenset[tuple[int, int]] = frozenset()
     # Set for the stored rounds of a design that is_outdated.
     has_one_dispersion: bool = False
+    # Also set if the only failure is that this step is too long.
+    last_step: NewtonStep | None = None
 
     def compute_limits(self) -> Array:
         """Return the lower and the upper 95% confidence limits of the terms, as two rows."""
@@ -134,6 +145,7 @@ def estimate_model(design: Design, rounds: Sequence[Round]) -> ModelEstimate:
     for bias, max_share, failure in biases:
         if not (np.abs(bias) <= max_share * np.sqrt(np.diag(covariance))).all():
             return ModelEstimate(counts, failure)
+    last_step = NewtonStep(step, noise, step @ information @ step / information[0, 0])
     shrunk = compute_shrunk_step(pooled, information)
     correction = correct_step(pooled, information, shrunk) - shrunk
     if design.model.family != "linear":
@@ -148,6 +160,7 @@ def estimate_model(design: Design, rounds: Sequence[Round]) -> ModelEstimate:
                 counts,
                 f"the last round still moved {', '.join(moving_terms)}: the model needs more "
                 "rounds or a larger epsilon, or a term predicts the outcome perfectly",
+                last_step=last_step,
             )
     coefficients = transform @ (pooled.last.coefficients + step + correction) + offsets
     noise = transform @ noise @ transform.T
@@ -161,7 +174,7 @@ def estimate_model(design: Design, rounds: Sequence[Round]) -> ModelEstimate:
                 (index, sign * int(np.sign(effects[index]))) for sign in level.unbounded_signs
             )
     arguments = terms, coefficients, covariance, noise, dispersion, frozenset(ends)
-    return ModelEstimate(counts, None, *arguments, design.is_outdated)
+    return ModelEstimate(counts, None, *arguments, design.is_outdated, last_step)
 
 
 def _list_biases(pooled: PooledRounds, influence: Array) -> list[tuple[Array, float, str]]:
@@ -242,7 +255,7 @@ def find_early_failure(design: Design, first_round: Round, size: CohortSize) -> 
     return (
         f"the first round shows at most {math.ceil(high):,} {size.unit}, and this epsilon needs "
         f"about {size.minimum:,}, so the other rounds were not run or charged; use a larger cohort "
-        "or epsilon, or set stop_early = false in [model]"
+        f"or epsilon, or set stop_early = false in [{design.model.section}]"
     )
 
 
@@ -273,4 +286,6 @@ def estimate_cohort_size(
     unit = {"linear": "patients", "logistic": "patients with the rarer outcome"}.get(
         family, "events"
     )
+    if design.arm_sums:
+        unit = "patients in the smaller group"
     return CohortSize(unit, *(int(float(f"{size:.2g}")) for size in sizes))

@@ -29,6 +29,7 @@ _SCALE_PARAMETERS = {
     "mean": INFORMATION_SCALE,
     "earlier_mean": INFORMATION_SCALE,
     "last_mean": PERIOD_SCALE,
+    "slope": INFORMATION_SCALE,
 }
 # That of rounding the terms of about a million patients to units. It remains without noise.
 _ROUNDING_VARIANCE = 1e5
@@ -52,6 +53,9 @@ class Round:
     # The coefficients whose residuals the sums "squares" have. Only a linear model's differ from
     # `coefficients`, which are 0 there.
     residual_coefficients: Array
+    # A comparison's Design.arm_sums, each with a column for both arms, and the noise of each sum.
+    arm_sums: Array
+    arm_variances: Array
 
 
 def list_noise_variances(release: ReleaseSpec, epsilon: int, hospital_count: int) -> list[float]:
@@ -75,9 +79,9 @@ def build_round(
     if is_linear := design.model.family == "linear":
         scales["score"] = 1
     scales["trend"] = max(scales["last_mean"], 1)
-    items, count = [*design.sums, *design.period_sums], len(design.sums)
-    units = np.array([scales.get(item.kind, 1) / TERM_UNITS for item in items])
-    variances = (np.array(noise_variances[: len(items)], float) + _ROUNDING_VARIANCE) * units**2
+    kinds = [kind for kind, *_ in (*design.sums, *design.period_sums, *design.arm_sums)]
+    units, count = np.array([scales.get(kind, 1) / TERM_UNITS for kind in kinds]), len(design.sums)
+    variances = (np.array(noise_variances[: len(kinds)], float) + _ROUNDING_VARIANCE) * units**2
     sums = np.array(totals[:count], float) * units[:count]
     coefficients = [values[name] for name in design.list_coefficient_parameters()]
     sent_coefficients = np.array(coefficients or [0.0] * design.feature_count)
@@ -101,7 +105,10 @@ def build_round(
         variances[1 : design.feature_count] += profile.score_variances
     mean_limit = values.get(MEAN_LIMIT, np.inf)
     arguments = sums, variances[:count], baseline, profile, sent_coefficients
-    return Round(position, mean_limit, data_version, *arguments)
+    arm_span = slice(count, count + len(design.arm_sums))
+    cells = np.array(totals[count : count + 2 * len(design.arm_sums)], float).reshape(-1, 2)
+    arms = cells * units[arm_span, None], variances[arm_span]
+    return Round(position, mean_limit, data_version, *arguments, *arms)
 
 
 def build_information_basis(design: Design, matrix_kind: SumKind = "information") -> Array:

@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Callable
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,32 +15,37 @@ from riverbend.inference.regression import (
     find_early_failure,
 )
 from riverbend.inference.rounds import Round, build_round, list_noise_variances
-from riverbend.model.design import build_design, split_epsilon
+from riverbend.model.design import FIT_ROUND, build_design, split_epsilon
 from riverbend.model.release import ReleaseSpec
 from riverbend.model.statistic import Statistic
 from riverbend.privacy.noise import add_noise
 from riverbend.privacy.sampler import KEY_BYTES
 
 
-def simulate_fit(
+def simulate_rounds(
     statistic: Statistic,
     release: ReleaseSpec,
     compute_totals: Callable[[dict[str, str]], NDArray[np.int64]],
     epsilon: int,
     hospital_count: int,
     generate_bytes: Callable[[int], bytes] = os.urandom,
-) -> ModelEstimate:
-    """Return a fit's estimate. compute_totals gives all hospitals' exact values for a round."""
+) -> tuple[list[Round], ModelEstimate]:
+    """Return a fit's rounds and estimate. compute_totals gives all hospitals' exact values."""
     design, zeros = build_design(statistic), [0] * release.value_count
     rounds: list[Round] = []
     size = estimate_cohort_size(statistic, release, epsilon, hospital_count)
     for units in split_epsilon(statistic, epsilon):
         if len(rounds) == 1 and (failure := find_early_failure(design, rounds[0], size)):
-            return ModelEstimate({}, failure)
-        parameters = plan_round(design, rounds)
+            return rounds, ModelEstimate({}, failure)
+        parameters = plan_round(design, rounds) | {FIT_ROUND: str(len(rounds) + 1)}
         keys = (generate_bytes(KEY_BYTES) for _ in range(hospital_count))
         noise = np.sum([add_noise(release, zeros, units, key) for key in keys], 0, float)
         totals = (compute_totals(parameters) + noise).tolist()
         variances = list_noise_variances(release, units, hospital_count)
         rounds.append(build_round(design, parameters, totals, variances, rounds))
-    return estimate_model(design, rounds)
+    return rounds, estimate_model(design, rounds)
+
+
+def simulate_fit(*arguments: Any) -> ModelEstimate:
+    """Return the estimate of simulate_rounds."""
+    return simulate_rounds(*arguments)[1]

@@ -5,6 +5,8 @@ for each level of a categorical term but its first.
 
 A Cox model also releases sums by the period in which a patient's follow-up ends. The periods are
 parameters of a round. Period 0 is the time's lower bound alone.
+
+A comparison also releases sums by arm: 0 for the controls, and 1 for the treated.
 """
 
 import itertools
@@ -14,8 +16,11 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import Literal, NamedTuple, get_args
 
+import msgspec
+
 from riverbend.model.formula import (
     FIT_PREFIX,
+    MAX_OUTCOME_COUNT,
     MAX_ROUND_COUNT,
     MIN_ROUND_COUNT,
     Formula,
@@ -84,6 +89,23 @@ _SHARES: dict[tuple[SumKind, int], int] = {
 _LINEAR_SHARES = _SHARES | {("squares", 0): 500, ("squares", 1): 800, ("squares", 2): 420}
 # A linear model's first round only predicts the outcome, for the second round's residuals.
 LINEAR_ROUND_SHARES = (1, 9)
+# A patient's weight is 1 before the last round, and her overlap weight in it. Its slope, the size
+# of its derivative by her linear predictor, is 0 before the last round, as are her outcomes.
+ArmSumKind = Literal["weight", "squared_weight", "slope"]
+# As _SHARES, by a sum's kind and its numbers of outcomes and of covariates.
+_ARM_SHARES: dict[tuple[ArmSumKind, int, int], int] = {
+    ("weight", 0, 0): 1200,
+    ("weight", 1, 0): 5000,
+    ("weight", 0, 1): 2000,
+    ("weight", 0, 2): 800,
+    ("squared_weight", 0, 0): 150,
+    ("squared_weight", 1, 0): 200,
+    ("squared_weight", 2, 0): 100,
+    ("slope", 0, 0): 100,
+    ("slope", 0, 1): 300,
+    ("slope", 1, 0): 300,
+    ("slope", 1, 1): 1200,
+}
 
 
 class Covariate(NamedTuple):
@@ -105,6 +127,17 @@ class Sum(NamedTuple):
     kind: SumKind
     first_index: int = 0
     second_index: int = 0
+
+
+class ArmSum(NamedTuple):
+    """One sum by arm: a patient's value of `kind`, times her outcomes and features at the indexes.
+
+    Both start at 1. A binary outcome is 0 or 1, and another is scaled like a feature.
+    """
+
+    kind: ArmSumKind
+    outcome_indexes: tuple[int, ...] = ()
+    feature_indexes: tuple[int, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -172,6 +205,23 @@ class Design:
         sums += [Sum("mean", 0, index) for index in range(1, self.feature_count)]
         return sums * (self.model.family == "cox")
 
+    @cached_property
+    def arm_sums(self) -> list[ArmSum]:
+        """A comparison's sums by arm, without the squares of binary columns."""
+        if not self.formula.compared_columns:
+            return []
+        features = [(), *((index,) for index in range(1, self.feature_count))]
+        sums = [ArmSum(kind, (), item) for kind in ("weight", "slope") for item in features]
+        sums.append(ArmSum("squared_weight"))
+        for index, covariate in enumerate(self.covariates, 1):
+            sums += [ArmSum("weight", (), (index, index))] * (not covariate.is_binary)
+        for index, name in enumerate(self.formula.compared_columns, 1):
+            sums += [ArmSum("weight", (index,)), ArmSum("squared_weight", (index,))]
+            if name not in self.model.binary_columns:
+                sums.append(ArmSum("squared_weight", (index, index)))
+            sums += [ArmSum("slope", (index,), item) for item in features]
+        return sums
+
     def _is_implied(self, first_index: int, second_index: int) -> bool:
         if first_index == 0:
             return False
@@ -237,16 +287,27 @@ def compute_weights(design: Design, sums: list[Sum]) -> list[int]:
     return [shares[group] // sizes[group] for group in groups]
 
 
+def compute_arm_weights(design: Design) -> list[int]:
+    """Return the share of a round's cost for each of a design's arm_sums."""
+    groups = [(kind, len(outcomes), len(features)) for kind, outcomes, features in design.arm_sums]
+    sizes = Counter(groups)
+    return [_ARM_SHARES[group] // sizes[group] for group in groups]
+
+
 def validate_model(model: Model) -> Formula:
     """Check the limits that need no schema, and return the parsed formula."""
     formula = parse_formula(model)
-    check_distinct((name.lower() for name in formula.list_columns()), "model.formula")
+    check_distinct((name.lower() for name in formula.list_columns()), model.columns_label)
+    if model.outcomes is not msgspec.UNSET:
+        check_count(len(model.outcomes), "the length of comparison.outcomes", MAX_OUTCOME_COUNT)
+        if model.family != "logistic":
+            raise InvalidRequestError("the propensity model of a comparison must be logistic")
     limits = MAX_ROUND_COUNT, MIN_ROUND_COUNT
     if model.family == "linear":
         # Drafts and requests of 0.4 have one round. Completing a draft sets the number.
         limits = len(LINEAR_ROUND_SHARES), 1
     check_count(model.round_count, f"rounds of a {model.family} model", *limits)
-    if not set(model.binary_columns) <= set(formula.terms):
+    if not set(model.binary_columns) <= {*formula.terms, *formula.compared_columns}:
         raise InvalidRequestError("the model has a binary column that is not in its formula")
     return formula
 
@@ -312,7 +373,12 @@ def split_epsilon(statistic: Statistic, epsilon: int) -> list[int]:
     if not statistic.model or (count := statistic.model.round_count) == 1:
         return [epsilon]
     is_linear = statistic.model.family == "linear"
-    shares = LINEAR_ROUND_SHARES if is_linear else (*[1] * (count - 2), 2, count)
+    # Only the last round of a comparison has its outcomes.
+    last_share = 2 * count if statistic.model.outcomes else count
+    shares = LINEAR_ROUND_SHARES if is_linear else (*[1] * (count - 2), 2, last_share)
     if statistic.noise == "gaussian":
         return [math.isqrt(epsilon**2 * share // sum(shares)) for share in shares]
-    return [epsilon * share // sum(shares) for share in shares]
+    epsilons = [epsilon * share // sum(shares) for share in shares]
+    # Approved regressions keep their rounding, which hospitals check.
+    epsilons[-1] += epsilon - sum(epsilons) if statistic.model.outcomes else 0
+    return epsilons

@@ -1,6 +1,7 @@
-"""The [model] table of a request, and the syntax of its formula."""
+"""The [model] or [comparison] table of a request, and the syntax of its formula."""
 
 import re
+from collections.abc import Sequence
 from typing import Literal, NamedTuple, get_args
 
 import msgspec
@@ -12,9 +13,13 @@ Family = Literal["linear", "logistic", "poisson", "cox"]
 FAMILIES: tuple[Family, ...] = get_args(Family)
 # Only a model has parameters with this prefix, and its client gives them their values.
 FIT_PREFIX = "_fit_"
-FIT_ADVICE = "the request is a model; fit it with fit_model or `riverbend model fit`"
+FIT_ADVICE = (
+    "the request is a model; fit it with fit_model or `riverbend model fit`, or a [comparison] "
+    "with compare_groups or `riverbend comparison run`"
+)
 DEFAULT_ROUND_COUNT, MIN_ROUND_COUNT, MAX_ROUND_COUNT = 5, 4, 20
 MAX_FORMULA_LENGTH = 2_000
+MAX_OUTCOME_COUNT = 6
 
 _NAME = r" ?([A-Za-z][A-Za-z0-9_]{0,63}) ?"
 _SURVIVAL_PATTERN = re.compile(rf" ?Surv ?\({_NAME},{_NAME}\) ?")
@@ -34,6 +39,30 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     has_whole_times: bool | msgspec.UnsetType = msgspec.UNSET
     # Set if the file has stop_early = false. Otherwise far too few events end a fit after round 1.
     runs_all_rounds: bool | msgspec.UnsetType = msgspec.UNSET
+    # Set for a [comparison]. The model is then that of the propensity, and its last round also
+    # releases these columns with overlap weights. See journal/comparisons.md.
+    outcomes: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def section(self) -> str:
+        """The name of its table in a request file."""
+        return "comparison" if self.outcomes else "model"
+
+    @property
+    def columns_label(self) -> str:
+        """What names its columns in a request file."""
+        return "[comparison]" if self.outcomes else "model.formula"
+
+    def get_entries(self) -> dict[str, object]:
+        """Return the keys and values of its table in a request file."""
+        entries: dict[str, object] = {"family": self.family, "formula": self.formula}
+        if self.outcomes:
+            treatment, _, terms = self.formula.partition("~")
+            covariates = [term.strip() for term in terms.split("+")]
+            entries = {"treatment": treatment.strip(), "covariates": covariates}
+            entries |= {"outcomes": list(self.outcomes), "weighting": "overlap"}
+        entries["rounds"] = self.round_count
+        return entries | ({"stop_early": False} if self.runs_all_rounds else {})
 
 
 class Formula(NamedTuple):
@@ -44,10 +73,31 @@ class Formula(NamedTuple):
     exposure: str | None
     terms: tuple[str, ...]
     factors: frozenset[str]
+    # The outcomes of a comparison, whose treatment is `outcome`.
+    compared_columns: tuple[str, ...] = ()
 
     def list_columns(self) -> list[str]:
         """Return every column that the formula reads."""
-        return [name for name in (self.outcome, self.time, self.exposure, *self.terms) if name]
+        names = self.outcome, self.time, self.exposure, *self.terms, *self.compared_columns
+        return [name for name in names if name]
+
+
+def require_comparison(model: Model | msgspec.UnsetType) -> None:
+    """Raise InvalidRequestError unless model is that of a [comparison]."""
+    if not (model and model.outcomes):
+        call = "fit_model or `riverbend model fit`" if model else "submit_run or `run submit`"
+        raise InvalidRequestError(f"the request has no [comparison]; use {call}")
+
+
+def check_comparison_columns(key: str, names: Sequence[str]) -> None:
+    """Raise InvalidRequestError unless each of names, the values of comparison.key, is a column."""
+    for name in names:
+        is_factor = key == "covariates" and _FACTOR_PATTERN.fullmatch(name)
+        if not is_factor and (" " in name or not re.fullmatch(_NAME, name)):
+            raise InvalidRequestError(
+                f"comparison.{key} has {quote_value(name)}; expected the name of a column of sql, "
+                "of letters, digits and underscores. Compute expressions in sql"
+            )
 
 
 def parse_formula(model: Model) -> Formula:
@@ -80,4 +130,5 @@ def parse_formula(model: Model) -> Formula:
         raise InvalidRequestError("model.formula needs a term beside its offset")
     *times, outcome = response.groups()
     time, exposure = next(iter(times), None), next(iter(exposures), None)
-    return Formula(outcome, time, exposure, tuple(terms), frozenset(factors))
+    check_comparison_columns("outcomes", compared := model.outcomes or ())
+    return Formula(outcome, time, exposure, tuple(terms), frozenset(factors), compared)

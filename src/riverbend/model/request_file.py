@@ -14,9 +14,15 @@ import msgspec
 from msgspec import UNSET, UnsetType
 
 from riverbend.model.analyses import ANALYSIS_TYPES, MAX_GROUP_KEY_COUNT, Analysis
-from riverbend.model.design import split_epsilon, validate_model
+from riverbend.model.design import MAX_COEFFICIENT_COUNT, split_epsilon, validate_model
 from riverbend.model.epsilon import parse_epsilon, validate_epsilon
-from riverbend.model.formula import DEFAULT_ROUND_COUNT, FAMILIES, Model
+from riverbend.model.formula import (
+    DEFAULT_ROUND_COUNT,
+    FAMILIES,
+    MAX_OUTCOME_COUNT,
+    Model,
+    check_comparison_columns,
+)
 from riverbend.model.scalars import (
     Scalar,
     ScalarType,
@@ -87,12 +93,13 @@ _LABEL_KEYS = ("study", "ethics_reference")
 # Each is the name of a field of RequestDraft that is unset unless the file has the key.
 TERM_KEYS = (*_FLAG_KEYS, *_LABEL_KEYS, "expires_on")
 _SECTIONS = ("parameters", "bounds", "keys", "weights")
+_MODEL_SECTIONS = ("model", "comparison")
 _OPTIONAL_KEYS = (
     "collaborators",
     "revision",
     "noise",
     "max_row_norm",
-    "model",
+    *_MODEL_SECTIONS,
     "code_lists",
     "cohorts",
     "vocabulary",
@@ -233,7 +240,7 @@ def parse_request_text(text: str) -> Mapping[str, object]:
 
 def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
     table = parse_table(source, "the request")
-    for section in (*_SECTIONS, "model", *ANALYSIS_TYPES):
+    for section in (*_SECTIONS, *_MODEL_SECTIONS, *ANALYSIS_TYPES):
         for key, value in parse_table(table.get(section, {}), section).items():
             # Only [weights] takes a scalar, where a column with such a name needs another alias.
             is_optional = key in _OPTIONAL_KEYS and isinstance(
@@ -243,7 +250,11 @@ def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
                 raise InvalidRequestError(
                     f"{key} is inside [{section}]; move it above the first [section] header"
                 )
-    if table.keys() & {"model", *ANALYSIS_TYPES}:
+    if sections := [name for name in (*_MODEL_SECTIONS, *ANALYSIS_TYPES) if name in table]:
+        if len(sections) > 1:
+            raise InvalidRequestError(
+                f"a request can have only one of [{'] and ['.join(sections)}]"
+            )
         # The compiler lowers this to 1, and refuses SQL that can give a patient a second row.
         table.setdefault("max_rows_per_patient", MAX_ROWS_PER_PATIENT)
     check_keys(table, "the request", _REQUIRED_KEYS, _OPTIONAL_KEYS)
@@ -264,7 +275,7 @@ def _parse_draft(source: Mapping[str, object]) -> RequestDraft:
         noise=_parse_noise(table.get("noise", "laplace")),
         weights={name: _parse_weight(value, name) for name, value in weights} or UNSET,
         max_row_norm=_parse_row_norm(table.get("max_row_norm")),
-        model=_parse_model(table["model"]) if "model" in table else UNSET,
+        model=_parse_model(table),
         analysis=_parse_analysis(table),
         code_lists={name: _parse_codes(*entry) for name, entry in code_lists.items()} or UNSET,
         cohorts={name: _parse_string(*entry) for name, entry in cohorts.items()} or UNSET,
@@ -320,30 +331,58 @@ def _parse_codes(value: object, name: str) -> tuple[Code, ...]:
     return tuple(sorted({parse_integer(item, f"each item of {name}") for item in items}))
 
 
-def _parse_model(value: object) -> Model:
-    table = parse_table(value, "model")
+def _parse_model(request: Mapping[str, object]) -> Model | UnsetType:
+    if not (section := next((name for name in _MODEL_SECTIONS if name in request), None)):
+        return UNSET
+    table = parse_table(request[section], section)
+    model = _parse_regression(table) if section == "model" else _parse_comparison(table)
+    stops_early = parse_boolean(table.get("stop_early", True), f"{section}.stop_early")
+    return msgspec.structs.replace(
+        model,
+        round_count=parse_integer(table.get("rounds", model.round_count), f"{section}.rounds"),
+        runs_all_rounds=not stops_early or UNSET,
+    )
+
+
+def _parse_regression(table: Mapping[str, object]) -> Model:
     check_keys(table, "model", ["family", "formula"], ["rounds", "stop_early"])
     name = _parse_string(table["family"], "model.family").lower()
     if (family := next((item for item in FAMILIES if item == name), None)) is None:
         raise InvalidRequestError(
             f"model.family is {quote_value(name)}; expected one of {', '.join(FAMILIES)}"
         )
-    rounds = table.get("rounds", 1 if family == "linear" else DEFAULT_ROUND_COUNT)
     formula = " ".join(_parse_string(table["formula"], "model.formula").split())
-    stops_early = parse_boolean(table.get("stop_early", True), "model.stop_early")
+    round_count = 1 if family == "linear" else DEFAULT_ROUND_COUNT
+    return Model(family=family, formula=formula, round_count=round_count)
+
+
+def _parse_comparison(table: Mapping[str, object]) -> Model:
+    limits = {"treatment": 1, "covariates": MAX_COEFFICIENT_COUNT, "outcomes": MAX_OUTCOME_COUNT}
+    check_keys(table, "comparison", list(limits), ["weighting", "rounds", "stop_early"])
+    weighting = _parse_string(table.get("weighting", "overlap"), "comparison.weighting")
+    if weighting.lower() != "overlap":
+        raise InvalidRequestError(
+            f'comparison.weighting is {quote_value(weighting)}; expected "overlap", since other '
+            "weights have no bound for one patient"
+        )
+    columns = {}
+    for key, limit in limits.items():
+        value, label = table[key], f"comparison.{key}"
+        items = _parse_array([value] if isinstance(value, str) else value, label, limit)
+        check_count(len(items), f"the length of {label}", limit)
+        columns[key] = tuple(_parse_string(item, f"each item of {label}") for item in items)
+        check_comparison_columns(key, columns[key])
     return Model(
-        family=family,
-        formula=formula,
-        round_count=parse_integer(rounds, "model.rounds"),
-        runs_all_rounds=not stops_early or UNSET,
+        family="logistic",
+        formula=f"{columns['treatment'][0]} ~ {' + '.join(columns['covariates'])}",
+        round_count=DEFAULT_ROUND_COUNT,
+        outcomes=columns["outcomes"],
     )
 
 
 def _parse_analysis(request: Mapping[str, object]) -> Analysis | UnsetType:
     if not (sections := [name for name in ANALYSIS_TYPES if name in request]):
         return UNSET
-    if len(sections) > 1:
-        raise InvalidRequestError(f"a request can have only one of [{'] and ['.join(sections)}]")
     [section] = sections
     table = parse_table(request[section], section)
     fields = msgspec.structs.fields(ANALYSIS_TYPES[section])

@@ -24,14 +24,16 @@ from riverbend.model.design import (
     RESIDUAL_SCALE,
     TERM_UNITS,
     TIME_STEP,
+    ArmSum,
     Covariate,
     Design,
     Sum,
     build_design,
+    compute_arm_weights,
     compute_weights,
 )
 from riverbend.model.expressions import decode_value
-from riverbend.model.formula import FIT_PREFIX, parse_formula
+from riverbend.model.formula import FIT_PREFIX, Formula, parse_formula
 from riverbend.model.scalars import Scalar, ScalarType, format_scalar
 from riverbend.model.statistic import Bounds, KeyDomain, Statistic
 from riverbend.query.binder.declarations import count_key_places
@@ -40,6 +42,7 @@ from riverbend.query.plan import Aggregation
 from riverbend.system.errors import InvalidRequestError
 
 _NUMERIC_KINDS = ("boolean", "integer", "decimal", "double")
+_BINARY_BOUNDS = Bounds(Decimal(0), Decimal(1))
 _LEVEL_TYPES: dict[str, ScalarType] = {
     "boolean": "boolean",
     "integer": "int",
@@ -69,8 +72,12 @@ def declare_columns(statistic: Statistic, rows: PatientRows) -> Statistic:
                 limits = Bounds(Decimal(math.floor(limits.low)), limits.high)
             bounds[name] = limits
             is_integral = kind in ("boolean", "integer") and limits.low % 1 == 0
-            if is_integral and limits.high - limits.low == 1 and name in formula.terms:
+            is_binary = name in formula.terms and limits.high - limits.low == 1
+            is_binary |= name in formula.compared_columns and limits == _BINARY_BOUNDS
+            if is_integral and is_binary:
                 binary_columns.append(name)
+    if formula.compared_columns:
+        _check_compared_ranges(formula, columns, bounds)
     time = columns[formula.time] if formula.time else None
     has_whole_times = time is not None and (
         time.type.kind == "integer" or (time.type.kind == "double" and time.domain.is_integral)
@@ -92,14 +99,37 @@ def declare_columns(statistic: Statistic, rows: PatientRows) -> Statistic:
     return replace(statistic, parameters=dict(sorted(domains.items())))
 
 
+def _check_compared_ranges(
+    formula: Formula, columns: dict[str, ColumnFacts], bounds: dict[str, Bounds]
+) -> None:
+    """Refuse a treatment or an outcome that could be clamped, which no interval would allow for."""
+    treatment = columns[formula.outcome]
+    is_binary = treatment.infer_bounds(False) == _BINARY_BOUNDS
+    if not (is_binary and treatment.type.kind in ("boolean", "integer")):
+        raise InvalidRequestError(
+            f"comparison.treatment names {formula.outcome}, which must be a Boolean, or 0 or 1"
+        )
+    for name in formula.compared_columns:
+        facts, limits = columns[name], bounds.get(name)
+        if not limits or facts.type.kind == "boolean":
+            continue
+        low, high = (end / 10**facts.type.scale for end in (facts.domain.low, facts.domain.high))
+        if low < float(limits.low) or high > float(limits.high):
+            capped = f"greatest(least({name}, {limits.high:f}), {limits.low:f})"
+            raise InvalidRequestError(
+                f"the outcome {name} can be outside bounds.{name}, which would bias its effect; "
+                f"cap it in sql, as with CASE WHEN {name} IS NOT NULL THEN {capped} END"
+            )
+
+
 def describe_columns(statistic: Statistic, rows: PatientRows) -> dict[str, ColumnFacts]:
     """Return the formula's columns, or refuse `rows` if they may repeat a patient or a column."""
     # Version 4 set max_rows_per_patient to 1 in every model, so its author did not state that.
     is_stated = statistic.max_rows_per_patient == 1 and statistic.version != 4
-    rows.require_one_per_patient("a model", is_stated)
     assert statistic.model
+    rows.require_one_per_patient(f"a {statistic.model.section}", is_stated)
     names = parse_formula(statistic.model).list_columns()
-    return {name: rows.describe_column(name, "model.formula") for name in names}
+    return {name: rows.describe_column(name, statistic.model.columns_label) for name in names}
 
 
 def _declare_levels(name: str, facts: ColumnFacts, declared: KeyDomain | None) -> KeyDomain:
@@ -136,9 +166,13 @@ def lower_model(statistic: Statistic) -> tuple[Statistic, exp.Expr]:
     parameters = statistic.own_parameters | design.build_parameter_domains()
     if parameters != statistic.parameters:
         raise InvalidRequestError("the model does not declare the parameters of its rounds")
-    del parameters[FIT_ID], parameters[FIT_ROUND]
+    del parameters[FIT_ID]
     periods = KeyDomain(type="int", minimum="0", maximum=str(LAST_PERIOD))
     keys = {"period": periods} if design.period_sums else {}
+    if design.arm_sums:
+        keys["arm"] = KeyDomain(type="int", minimum="0", maximum="1")
+    else:
+        del parameters[FIT_ROUND]
     root = attach_cohort(format_round_sql(design), statistic.sql)
     return replace(
         statistic, parameters=parameters, bounds={}, keys=keys, max_rows_per_patient=1
@@ -151,8 +185,11 @@ def assign_weights(aggregation: Aggregation, statistic: Statistic) -> Aggregatio
         return aggregation
     table, design = aggregation.table, build_design(statistic)
     weights = compute_weights(design, design.period_sums if table.keys else design.sums)
+    if table.keys and design.arm_sums:
+        weights = compute_arm_weights(design)
     if len(table.components) != len(weights):
-        raise InvalidRequestError("model.formula has a constant or repeated column; remove it")
+        label = design.model.columns_label
+        raise InvalidRequestError(f"{label} has a constant or repeated column; remove it")
     components = (
         replace(item, weight=w) for item, w in zip(table.components, weights, strict=True)
     )
@@ -166,7 +203,7 @@ def format_round_sql(design: Design) -> str:
     units = {
         f"{kind}_units": f"(greatest(least(coalesce({kind} * patients, 0), 1), -1)"
         f" * {TERM_UNITS})::BIGINT"
-        for kind, *_ in (*design.sums, *design.period_sums)
+        for kind, *_ in (*design.sums, *design.period_sums, *design.arm_sums)
     }
     units["incomplete_units"] = f"(1 - patients) * {TERM_UNITS}"
     steps = [_select_columns(design), *_select_residuals(design), units]
@@ -180,7 +217,21 @@ def format_round_sql(design: Design) -> str:
     if design.period_sums:
         periods = f"(SELECT period, {_format_sums(design.period_sums)} FROM {rows} GROUP BY period)"
         sql += f" UNION ALL SELECT events_0_0 FROM {periods}"
+    if design.arm_sums:
+        sums = ", ".join(map(_format_arm_sum, design.arm_sums))
+        sql += f" UNION ALL SELECT weight_ FROM (SELECT arm, {sums} FROM {rows} GROUP BY arm)"
     return sql
+
+
+def _format_arm_sum(item: ArmSum) -> str:
+    factors = [*(f"y{i}" for i in item.outcome_indexes), *(f"x{i}" for i in item.feature_indexes)]
+    product = " * ".join([f"{item.kind}_units", *factors])
+    return f"sum(({product})::BIGINT) AS {item.kind}_{'_'.join(factors)}"
+
+
+def _format_last_round(design: Design, value: str, earlier_value: int) -> str:
+    """The hospital checks a round's number, so a fit gets its outcomes only once."""
+    return f"if(${FIT_ROUND} = {design.model.round_count}, {value}, {earlier_value})"
 
 
 def _format_sums(sums: list[Sum]) -> str:
@@ -252,6 +303,9 @@ def _select_columns(design: Design) -> dict[str, str]:
     )
     for index, covariate in enumerate(design.covariates, 1):
         columns[f"x{index}"] = _format_covariate(design, covariate)
+    for index, name in enumerate(formula.compared_columns, 1):
+        value = _scale_column(design, name) + " * 2 - 1" * (name not in design.model.binary_columns)
+        columns[f"y{index}"] = _format_last_round(design, value, 0)
     return columns | {
         "patients": f"if({' AND '.join(tests)}, 1, 0)",
         "clamped": f"if({is_clamped}, 1, 0)",
@@ -277,7 +331,13 @@ def _select_residuals(design: Design) -> list[dict[str, str]]:
     if family == "logistic":
         information = f"mean * (1 - mean) / {information_scale}"
         steps += [{"mean": "risk / (1 + risk)"}]
-        return [*steps, {"score": "outcome - mean", "information": information}]
+        steps += [{"score": "outcome - mean", "information": information}]
+        if design.arm_sums:
+            weight = _format_last_round(design, "abs(score)", 1)
+            slope = _format_last_round(design, "information", 0)
+            steps += [{"arm": "if(outcome > 0.5, 1, 0)", "weight": weight, "slope": slope}]
+            steps += [{"squared_weight": "weight * weight"}]
+        return steps
     if family == "poisson":
         limit = f"${MEAN_LIMIT}"
         return [

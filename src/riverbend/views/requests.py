@@ -40,6 +40,8 @@ def list_declarations(statistic: Statistic) -> list[str]:
     if model := statistic.model:
         lines[:0] = [f"{model.family} model: {model.formula}", f"rounds: {model.round_count}"]
         lines[2:2] = ["stop_early: false"] if model.runs_all_rounds else []
+        if model.outcomes:
+            lines.insert(0, f"comparison with overlap weights of: {', '.join(model.outcomes)}")
     if analysis := statistic.analysis:
         entries = analysis.get_entries().items()
         lines[:0] = [f"{analysis.section}.{key}: {format_value(value)}" for key, value in entries]
