@@ -82,6 +82,23 @@ print.summary.riverbend_Fit <- function(x, ...) {
   invisible(x)
 }
 
+# A comparison is a fit, but its own coefficients are those of the propensity model.
+coef.riverbend_Comparison <- function(object, ...) {
+  check_convergence(object)
+  coef(object$differences)
+}
+
+confint.riverbend_Comparison <- function(object, ...) {
+  check_convergence(object)
+  confint(object$differences, ...)
+}
+
+summary.riverbend_Comparison <- function(object, ...) object
+
+vcov.riverbend_Comparison <- function(object, ...) {
+  stop("a comparison has no covariance of its outcomes; use confint()", call. = FALSE)
+}
+
 coef.riverbend_Estimates <- function(object, ...) {
   frame <- as.data.frame(object)
   if (is.null(frame[["estimate"]])) {

@@ -3,6 +3,7 @@
 \alias{build_table_one}
 \alias{compute_log_rank}
 \alias{estimate_cumulative_incidence}
+\alias{estimate_heterogeneity}
 \alias{estimate_mean}
 \alias{estimate_mean_difference}
 \alias{estimate_odds_ratio}
@@ -23,6 +24,7 @@ build_attrition(...)
 build_table_one(...)
 compute_log_rank(...)
 estimate_cumulative_incidence(...)
+estimate_heterogeneity(...)
 estimate_mean(...)
 estimate_mean_difference(...)
 estimate_odds_ratio(...)
@@ -36,7 +38,8 @@ estimate_survival(...)
 }
 \arguments{
 \item{...}{A result and names of its columns, as Riverbend's \file{docs/studies.md} lists them.
-The result of a request with \code{[survival]} or \code{[rate]} needs no names.}
+The result of a request with \code{[survival]} or \code{[rate]} needs no names.
+\code{estimate_heterogeneity} takes a table with a row for each hospital.}
 }
 \value{
 A table for \code{print}, \code{as.data.frame}, \code{coef}, \code{confint} and \code{plot}.

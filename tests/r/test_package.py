@@ -56,7 +56,8 @@ def test_a_data_frame_has_the_values_types_and_intervals(evaluate_r, cluster, ri
     output = evaluate_r(
         """
         parameters <- list(since = as.Date("2016-01-01"), min_age = 5)
-        result <- rika$execute_run(Sys.getenv("REQUEST"), parameters, epsilon = 9.3)
+        result <- rika$execute_run(Sys.getenv("REQUEST"), parameters, epsilon = 9.3,
+                                   min_contributors = 3)
         frame <- as.data.frame(result)
         print_json(
           id = result$run$id, rows = frame, classes = lapply(frame, class),
@@ -149,6 +150,31 @@ def test_declared_survival_and_rates_need_only_the_result(evaluate_r, cluster, r
         assert len(rows) > 1 and rows == [pytest.approx(row) for row in table.rows]
     assert output["text"] == repr(results["rate"].estimates[0])
     assert 0.8 < output["brightness"] < 1
+
+
+def test_a_comparison_gives_its_differences_and_heterogeneity(evaluate_r, cluster, rika):
+    fields = {"treatment": "female", "covariates": ["age"], "outcomes": ["admitted"]}
+    comparison = fields | {"weighting": "overlap"}
+    request_id = approve_request(cluster, rika, sql=COHORT_SQL, comparison=comparison, epsilon=200)
+    output = evaluate_r(
+        """
+        comparison <- rika$compare_groups(Sys.getenv("REQUEST"))
+        pooled <- estimate_heterogeneity(comparison$ratios_by_hospital)
+        print_json(
+          run = tail(comparison$run_ids, 1), difference = as.list(coef(comparison)),
+          interval = confint(comparison)["admitted", ], ratios = unname(coef(pooled)),
+          refusal = class(get_error(rika$submit_run(comparison$request_id, min_contributors = 0)))
+        )""",
+        REQUEST=request_id,
+    )
+    expected = rika.get_fit(output["run"])
+    pooled = inference.estimate_heterogeneity(expected.ratios_by_hospital)
+    assert output["difference"] == pytest.approx({"admitted": expected.differences["estimate"]})
+    assert output["interval"] == pytest.approx(
+        [expected.differences[end] for end in ("low", "high")]
+    )
+    assert output["ratios"] == pytest.approx([row["estimate"] for row in pooled.rows])
+    assert output["refusal"][0] == "riverbend_InvalidRequestError"
 
 
 def test_a_cohort_converts_and_its_warning_reaches_r(evaluate_r, tmp_path):

@@ -31,6 +31,7 @@ from riverbend.system.installation import require_kernels
 COMMANDS = {
     "demo": "Run one study on a temporary cluster.",
     "request": "Check, submit, review and decide requests.",
+    "study": "Price all requests of a study together.",
     "run": "Run integrated requests and read their results.",
     "catalog": "Query published catalogs, at no charge and without an approval.",
     "library": "List the requests that every researcher may run; submit the starter set.",

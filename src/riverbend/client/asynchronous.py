@@ -6,6 +6,7 @@ from riverbend.client.fitting import FittingClient
 from riverbend.client.library import LibraryClient
 from riverbend.client.operator import OperatorClient
 from riverbend.client.row_histograms import RowHistogramClient
+from riverbend.client.studies import StudyClient
 
 
 class AsyncClient(
@@ -13,6 +14,7 @@ class AsyncClient(
     RowHistogramClient,
     FittingClient,
     LibraryClient,
+    StudyClient,
     DataOwnerClient,
     OperatorClient,
 ):

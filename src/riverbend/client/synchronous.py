@@ -94,6 +94,7 @@ class Client:
     list_absent_hospitals = _wrap_method(AsyncClient.list_absent_hospitals)
     list_requests = _wrap_method(AsyncClient.list_requests)
     check_request = _wrap_method(AsyncClient.check_request)
+    check_study = _wrap_method(AsyncClient.check_study)
     dry_run = _wrap_method(AsyncClient.dry_run)
     submit_request = _wrap_method(AsyncClient.submit_request)
     resubmit_request = _wrap_method(AsyncClient.resubmit_request)
