@@ -14,11 +14,13 @@ _PADDING_FACTOR, _DEVIATION_COUNT = 1.05, 0.5
 # The noise scale is at least this, plus these shares of the estimate, of its deviation and of the
 # expected waits for a core. Narrower noise would only make the overruns that they cause costlier.
 _MIN_SCALE_SECONDS, _LOAD_SCALE_SHARE, _DEVIATION_SCALE_SHARE = 0.0008, 0.01, 0.1
-_WAIT_SCALE_SHARE = 0.2
+_WAIT_SCALE_SHARE = 0.4
 # Each level's margin has this many more of its scales than the one below, and at most this scale.
 _LEVEL_MARGIN_SCALE_COUNT, _MAX_LEVEL_SCALE_SECONDS = 2, 0.5
 # A replica's slowdown counts as waits only beyond this, since rare stalls alone cause that.
 _IGNORED_SLOWDOWN = 1.3
+# The time of a node's messages to and from its workers.
+_MESSAGE_SECONDS = 0.0015
 # The share of a stake that pays for the scans' CPU times, which an overrun shows.
 _CPU_SHARE = 1 / 12
 # To meet a deadline a margin shrinks to this many scales, which noise exceeds in 9% of the rounds.
@@ -69,16 +71,16 @@ def quote_round(statistics: Sequence[Statistic], demand: Demand) -> Quote:
     """Return the faster of a padded round, and an unpadded one that spends just its deposits."""
     deposit_count, shift, load_seconds, deviation_seconds, slowdown, factor, max_seconds = demand
     wait_seconds = load_seconds * max(slowdown - _IGNORED_SLOWDOWN, 0)
-    min_scale = _MIN_SCALE_SECONDS + _LOAD_SCALE_SHARE * load_seconds
+    min_scale = factor * (_MIN_SCALE_SECONDS + _LOAD_SCALE_SHARE * load_seconds)
     min_scale += _DEVIATION_SCALE_SHARE * deviation_seconds + _WAIT_SCALE_SHARE * wait_seconds
-    load_seconds += wait_seconds
+    load_seconds += wait_seconds + _MESSAGE_SECONDS
     seconds = _PADDING_FACTOR * load_seconds + _DEVIATION_COUNT * deviation_seconds
     accounts = statistics[0].account, *(item.own_account for item in statistics)
     for is_urgent in (False, True):
         fields = (
             deposit_count,
             math.inf if is_urgent else shift,
-            (shift / (factor * min_scale)) ** 2,
+            (shift / min_scale) ** 2,
         )
         stake = min(account.quote_stake(*fields) for account in accounts)
         scale = compute_noise_scale(shift, stake.evidence * (1 - _CPU_SHARE))

@@ -19,8 +19,8 @@ from riverbend.owner.compute.rounds.quotes import Demand, estimate_delay_seconds
 
 # Rounds that take over LONG_ROUND_SECONDS leave one replica to shorter ones, and these leave two.
 _VERY_LONG_ROUND_SECONDS = 4.0
-# A round grows to this share of the time that the queue needs, within these bounds.
-_QUEUE_SHARE, _MIN_ROUND_SECONDS, _MAX_ROUND_SECONDS = 0.5, 0.08, 0.2
+# A round grows to this many times the wait of its first batch, within these bounds.
+_WAIT_FACTOR, _MIN_ROUND_SECONDS, _MAX_ROUND_SECONDS = 2, 0.08, 0.35
 # It grows up to this many times the duration of its first batch while a further run adds at most
 # this share of the round's time per run.
 _MAX_ROUND_FACTOR, _MAX_MARGINAL_SHARE = 3, 0.75
@@ -76,10 +76,8 @@ class RoundSelector:
         self._deposit_count = queue.count_run_deposits()
         # A slower replica gets a smaller round.
         self._slowdown = replica.slowdown / queue.get_min_slowdown()
-        self._max_batch_count, queue_seconds = _divide_queue(queue, replica)
-        self._round_seconds = min(
-            max(_QUEUE_SHARE * queue_seconds, _MIN_ROUND_SECONDS), _MAX_ROUND_SECONDS
-        )
+        self._max_batch_count = _divide_queue(queue, replica)
+        self._round_seconds = _MIN_ROUND_SECONDS
         self._groups: dict[Statistic, _Group] = {}
         self._first: ScanRequest | None = None
         # The only window that the round may read.
@@ -193,7 +191,10 @@ class RoundSelector:
             return False
         if seconds > self._max_seconds and not (batch.part_count and self._queue.is_draining):
             return False
-        self._first, self._first_seconds = first, self._first_seconds or seconds
+        if not self._first:
+            self._first, self._first_seconds = first, seconds
+            waited_seconds = _WAIT_FACTOR * (self._queue.now - batch.queue_time)
+            self._round_seconds = min(max(waited_seconds, _MIN_ROUND_SECONDS), _MAX_ROUND_SECONDS)
         self._run_count, self._cpu_seconds = run_count, cpu_seconds
         self._patient_seconds, self._seconds, self._max_shift = patient_seconds, seconds, max_shift
         return True
@@ -272,7 +273,7 @@ class RoundSelector:
             return [request]
         distinct_count, max_run_count = len(group.runs), statistic.limits.max_run_count
         shares = (
-            distinct_count / self._run_count,
+            distinct_count * request.get_patient_seconds() / self._patient_seconds,
             request.batch.estimate_seconds()
             * weigh_runs(distinct_count)
             / request.round_count
@@ -307,8 +308,8 @@ class RoundSelector:
         return requests
 
 
-def _divide_queue(queue: RunQueue, replica: Replica) -> tuple[int, float]:
-    """Return how many batches replica should take so that all replicas end together, and when.
+def _divide_queue(queue: RunQueue, replica: Replica) -> int:
+    """Return how many batches replica should take so that all replicas end together.
 
     The batches of a snapshot that the replicas divide need every replica, and do not count.
     """
@@ -323,8 +324,7 @@ def _divide_queue(queue: RunQueue, replica: Replica) -> tuple[int, float]:
         if wait_seconds < total_seconds / total_speed:
             total_seconds += wait_seconds * other_speed
             total_speed += other_speed
-    end_seconds = total_seconds / total_speed
-    return math.ceil(len(queue.batches) * speed * end_seconds / seconds), end_seconds
+    return math.ceil(len(queue.batches) * speed * total_seconds / total_speed / seconds)
 
 
 def _find_window(request: ScanRequest) -> int:
