@@ -284,10 +284,14 @@ def test_beyond_memory_each_window_is_read_once_for_all_queued_runs():
 
 @pytest.mark.parametrize("machines", MACHINES)
 def test_fiftieth_burst_is_as_fast_as_the_first(machines):
-    simulation = YearSimulation(SIZES["small"], LIGHT_SECONDS, machines)
-    # The last ten bursts repeat the runs of the first ten.
-    waits = [get_p99(simulation.run_burst(seed=index % 45)) for index in range(55)]
-    assert statistics.median(waits[-10:]) < 1.2 * statistics.median(waits[:10])
+    ratios = []
+    # One history's ratio has a sampling error of about 12%.
+    for seed in range(4):
+        simulation = YearSimulation(SIZES["small"], LIGHT_SECONDS, machines, seed)
+        # The last ten bursts repeat the runs of the first ten.
+        waits = [get_p99(simulation.run_burst(seed=index % 45)) for index in range(55)]
+        ratios += [late / early for early, late in zip(waits[:10], waits[-10:], strict=True)]
+    assert statistics.geometric_mean(ratios) < 1.2
 
 
 def test_one_statistic_cannot_spend_more_than_its_own_limit():

@@ -41,7 +41,7 @@ from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.transport.rpc import decode_error
 
 # A replica that is this many times slower than the fastest gets a round only after the others.
-_SLOW_REPLICA_FACTOR = 2
+_SLOW_REPLICA_FACTOR = 1.5
 # For this long after an ordinary run, rounds of wide plans leave one replica to ordinary ones.
 _ORDINARY_MEMORY_SECONDS = 3600.0
 # Far longer runs leave a replica to the others, and delay a typical run by less than their time.
