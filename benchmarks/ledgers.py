@@ -37,17 +37,20 @@ async def renew_budgets(cluster: LocalCluster, runs: Sequence[PlannedRun]) -> di
     """Leave each dataset what a new one has: a budget of 10, and its default escrow window.
 
     The budget is larger only if the runs cost more than 10, as they do at ten times the rate.
+    The window is at least a hundredth of the budget, so it grows once that is over 50.
     """
 
     async def renew_budget(dataset: str) -> tuple[str, LedgerMark]:
         epsilons = [run.epsilon for run in runs if dataset in run.datasets]
         async with connect_data_owner(cluster, get_owner(dataset)) as owner:
             budget = await owner.get_budget(dataset)
-            await owner.set_policy(
+            renewed = await owner.set_policy(
                 dataset,
                 budget=budget.spent + budget.reserved + max(_BUDGET, sum(epsilons)),
                 escrow_allowance=_ESCROW_ALLOWANCE,
             )
+            if renewed.escrow_allowance > _ESCROW_ALLOWANCE:
+                print(f"{dataset} has a window of {renewed.escrow_allowance}, above the default")
             debits = await owner.list_debits(dataset, limit=1)
         return dataset, LedgerMark(budget.spent, debits[0].position if debits else 0, len(epsilons))
 

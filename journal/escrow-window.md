@@ -69,3 +69,4 @@ That is 30 s at 150 ms per cycle. A reserve can shrink the window to a fifth, an
 | Refusing a smaller allowance | Stored policies, and a budget that is raised later, need the rule anyway. Programs that set 0 would stop. |
 
 The cost: the fault tests whose budget is a million no longer fill their window with an allowance of 0. The crash test, whose budget is exact, and the simulations still do.
+A deliberate bug that ignores the window showed that, by going undetected. The soak of late claims now renews a small budget, and detects it again. A benchmark that keeps raising a budget gets a larger window above 50, and says so.

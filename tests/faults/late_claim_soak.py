@@ -1,16 +1,21 @@
 """Outages that are aimed between a hold and its claim, which the other soaks reach too rarely."""
 
 import asyncio
+import functools
 import time
 
+from riverbend.model.epsilon import to_decimal
 from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
 from tests.faults.injector import wait_until
 from tests.faults.scenario import RUNS_PER_SECOND, run_scenario
 from tests.faults.soak import DEADLINE_SECONDS
+from tests.faults.workload import retry_call
 
 # Before the aimed outage. Only about 2% of the random ones delay an envelope.
 _RANDOM_OUTAGE_COUNT = 3
+# The budget covers this much more of the load at the start of an outage, which takes up to 6.5 s.
+_BUDGET_SECONDS = 10
 
 
 def _find_refused_run_ids(events, hospital):
@@ -40,13 +45,20 @@ async def _lose_envelope(scenario, hospital):
     )
 
 
-async def _lose_claims(scenario, hospital, end_time):
-    """Cut off claims until end_time, with a window of one envelope."""
+async def _lose_claims(scenario, hospital, end_time, runs_per_second):
+    """Cut off claims until end_time, with a small budget and so an escrow window of few runs."""
     faults, dataset = scenario.faults, f"{hospital}/visits"
     names, random = faults.list_nodes(hospital), faults.random
-    await scenario.set_escrow_allowance(dataset, scenario.workload.epsilon)
+    await scenario.set_escrow_allowance(dataset, 0)
+
+    async def renew_budget(seconds):
+        read = await retry_call(functools.partial(scenario.recorder.read_budget, dataset))
+        remaining = scenario.workload.epsilon * runs_per_second * seconds
+        limit = to_decimal(read.view.spent + read.reserved) + remaining
+        await scenario.recorder.set_budget(dataset, limit)
 
     async def run_outage():
+        await renew_budget(_BUDGET_SECONDS)
         for name in names:
             faults.set_disk_faults(name, sync_delay_seconds=random.choice([0.02, 0.1, 0.3]))
         await asyncio.sleep(random.uniform(0.2, 1.0))
@@ -59,10 +71,12 @@ async def _lose_claims(scenario, hospital, end_time):
 
     for _ in range(_RANDOM_OUTAGE_COUNT):
         await run_outage()
+    await renew_budget(10 * _BUDGET_SECONDS)
     await _lose_envelope(scenario, hospital)
     await run_outage()
     while time.monotonic() < end_time:
         await run_outage()
+    await renew_budget(1000 * _BUDGET_SECONDS)
 
 
 async def run_late_claim_soak(
@@ -73,6 +87,8 @@ async def run_late_claim_soak(
     async with run_scenario(directory, **options) as scenario:
         end_time, hospitals = time.monotonic() + duration_seconds, scenario.cluster.hospitals
         async with scenario.workload.generate_load(runs_per_second) as request_id:
-            await asyncio.gather(*(_lose_claims(scenario, name, end_time) for name in hospitals))
+            await asyncio.gather(
+                *(_lose_claims(scenario, name, end_time, runs_per_second) for name in hospitals)
+            )
             await scenario.complete_runs(request_id)
     return scenario.report
