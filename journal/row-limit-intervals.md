@@ -121,7 +121,7 @@ Now every patient that a release shows counts in full, and hidden patients at mo
 | 90 of 1,000 rows | filtered count | 100%; 47.0% | 100%; 47.0% | 100%; 148.7% | 100%; 79.1% |
 
 Each cell has the coverage and the half width, as above. The price is width: a mean or median that a limit can affect has no narrow interval without limits, and a filtered count of 2 million
-in a network of 23 million patients now ends at 2.77 million, not below 2.1. SQL that states its own limits pays nothing. Table 1 keeps winsorized means, since twice the sum would make every standardized difference useless.
+in a network of 23 million patients now ends at 2.77 million, not below 2.1. SQL that states its own limits pays nothing, but 16 of the 44 shipped examples have a limit beside a mean, a quantile or a division. Table 1 keeps winsorized means, since twice the sum would make every standardized difference useless.
 
 Two designs would narrow this, and were not built. A signed range of each clamped argument would bound its loss without the assumption, such as 20 years for each patient over a bound of 90.
 And the schema's `patient_row_limit` in the signed request would replace the 100,000 rows of a detected patient.

@@ -90,7 +90,7 @@ def advise_row_limit(
     if not histogram:
         return None, [
             f"max_rows_per_patient = {row_limit:,} can cut off rows, and the datasets have no row "
-            "histogram to bound them. So a count or sum gets a second interval, without limits, "
+            "histogram to bound them. So each value gets a second interval, without limits, "
             "that reaches up to twice its value, or far more if a cut-off is detected.",
             "To narrow it, limit each patient's rows in the SQL, or publish a row histogram with "
             "`riverbend library histogram`. `riverbend request dry-run` proposes a limit.",
