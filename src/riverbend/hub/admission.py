@@ -1,66 +1,44 @@
 """Admission control: a run is refused unless its owners can be expected to answer in time.
 
-A fixed limit cannot promise that, since hospitals differ in speed and statistics in cost. So an
-owner reports the padded time of its queue, and one with a long queue is also timed on this
-replica's own clock, which covers its link and disks. Owners seem far too slow in the first seconds
-of a burst, so a few runs may wait. After them, every refusal is immediate.
+Owners report what a run of each request costs them, so a short backlog is judged at once. A longer
+one is judged by the speed at which this replica sees the owner finish that work, which covers its
+cores, link and disks. Owners seem far too slow at the start of a burst, so a run that only that
+speed can decide waits for it. See journal/admission-by-cost.md.
 """
 
 import collections
 import math
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
+from riverbend.hub.backlogs import MIN_COST_SECONDS, Backlog, Backlogs
 from riverbend.hub.state.commands import Admission
 from riverbend.hub.state.machine import HubState
-from riverbend.hub.state.run import decode_document
+from riverbend.hub.state.run import Phase, Run
 from riverbend.node.counts import decrement_count
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.errors import OverloadedError
 
-# An owner may have this many open runs however slow it seems, so that a burst is never delayed.
-UNTIMED_RUN_COUNT = 900
-# Past that, the expected time in its queue may be this share of a new run's deadline.
-DEADLINE_SHARE = 0.5
-# The padded time that an owner reports is a lower bound, and may be the first share. While refused
-# runs are due to return, a long queue adds no throughput. The second share then leaves room for
-# padding that grows under load.
-_PADDED_DEADLINE_SHARE, _OVERLOADED_DEADLINE_SHARE = 0.4, 0.15
-# An owner's answers are timed while it has this many open runs.
-_TIMED_RUN_COUNT = UNTIMED_RUN_COUNT // 4
-_MIN_MEASUREMENT_SECONDS = 0.5
-# Fewer answers than this tell nothing of an owner's speed until _SILENCE_SECONDS have passed.
-_MIN_ANSWER_COUNT = 30
-# A measurement covers the last one to two periods of this length.
-_PERIOD_SECONDS = 2.0
-_SAMPLE_INTERVAL_SECONDS = 0.05
-# A silent owner without an answer for this long is down. Runs exclude it, which beats a refusal.
-_SILENCE_SECONDS = 3.0
+# The time before admission counts toward a deadline, up to this share. No run waits for longer.
+MAX_WAITED_SHARE = 0.1
+# The expected time in an owner's queue may be the first share of a new run's deadline. A long queue
+# adds no throughput, so the second applies after _OVERLOAD_SECONDS of refusals without a gap.
+DEADLINE_SHARE, _OVERLOADED_DEADLINE_SHARE = 0.7, 0.3
+_OVERLOAD_SECONDS, _REFUSAL_GAP_SECONDS = 3.0, 2.0
+# A run behind fewer open runs and less work than these is admitted, whatever the speed.
+_SHORT_RUN_COUNT, _SHORT_WORK_SECONDS = 225, 2.0
+# Until the speed is known, so is a run behind this many runs and this share of its deadline.
+UNTIMED_RUN_COUNT, _UNTIMED_DEADLINE_SHARE = 900, 0.2
+# The speed is known once a backlog has lasted this long.
+_MEASUREMENT_SECONDS = 2.0
+# Too few runs of this cost finish in that time, so their owner is assumed to have this speed.
+_COSTLY_RUN_SECONDS, _ASSUMED_SPEED = 0.2, 0.8
 # A commit this slow shows that answers are queued at the hub, so that owners only seem slow.
-_BACKLOG_SECONDS = 0.25
-# Up to this many runs wait for one owner at one machine, for this long, before any is refused.
-MAX_DELAYED_RUN_COUNT = 300
-_MAX_DELAY_SECONDS = 5.0
+# A run that cannot wait for the end of that expects them to get this much faster.
+_SLOW_COMMIT_SECONDS, _RECOVERY_FACTOR = 0.25, 2
+# Past this many open runs of one request, further ones wait for its reported cost.
+_MAX_UNPRICED_RUN_COUNT = 3
 _MIN_RETRY_SECONDS, _DEFAULT_RETRY_SECONDS, _MAX_RETRY_SECONDS = 0.1, 1.0, 60.0
-
-
-@dataclass(slots=True)
-class _Measurement:
-    # (time, answer count) at the start of the previous and of the current period.
-    start: tuple[float, int]
-    period_start: tuple[float, int]
-    # The same at the owner's last answer, or else at the first period's start.
-    last_answer: tuple[float, int]
-    # The newest run in the owner's queue when it was last seen.
-    last_sequence: int = 0
-    duration_seconds: float = 0.0
-    answers_per_second: float = 0.0
-    # When the owner will have room for the runs that were refused so far, if they return.
-    retry_time: float = 0.0
-    delayed_run_ids: set[str] = field(default_factory=set)
-    first_delay_time: float = math.inf
-    # The researcher with the most runs in the queue at the start of the period, and their count.
-    largest_backlog: tuple[str, int] = ("", 0)
 
 
 class Undecided:
@@ -69,21 +47,12 @@ class Undecided:
 
 @dataclass(frozen=True, slots=True)
 class Overload:
-    """Why a run does not fit. excess_count runs of the measured owner must end before it does."""
+    """Why a run does not fit. It needs run_seconds at the owner, after excess_seconds of others."""
 
     cause: str
-    measurement: _Measurement | None = None
-    excess_count: float = 0.0
-    runs_per_second: float = 0.0
-    # False while the measurement is too short for a refusal.
-    is_certain: bool = True
-
-
-def _is_check(run: Admission) -> bool:
-    """A check or a key's binding awaits no scan and no debit, so no queue makes it late."""
-    if run.is_counted:
-        return False
-    return bool(decode_document(run.signed).is_check)
+    backlog: Backlog | None = None
+    excess_seconds: float = 0.0
+    run_seconds: float = 0.0
 
 
 class AdmissionControl:
@@ -98,204 +67,182 @@ class AdmissionControl:
         is_silent: Callable[[str], bool],
     ) -> None:
         self.refusal_count = 0
+        self.backlogs = Backlogs(state)
         self._config = config
         self._state = state
         self._get_time = get_time
         self._count_machines = count_machines
         self._is_silent = is_silent
-        self._measurements: dict[str, _Measurement] = {}
-        self._sample_time = 0.0
-        self._backlog_time = -math.inf
-        # Proposed but not yet applied admissions.
-        self._reserved_runs: dict[str, Admission] = {}
+        # Proposed but not yet applied admissions, each with its cost at those of its owners that
+        # had a backlog.
+        self._reserved_runs: dict[str, tuple[Admission, dict[str, float]]] = {}
         self._researcher_counts: collections.Counter[str] = collections.Counter()
         self._owner_counts: dict[str, int] = collections.defaultdict(int)
+        self._owner_work: dict[str, float] = collections.defaultdict(float)
+        # The request of each reserved or running run, and the number of those for each request.
+        self._request_ids: dict[str, str] = {}
+        self._request_counts: collections.Counter[str] = collections.Counter()
 
     def reserve_capacity(
         self, run: Admission, *, is_forced: bool = False
     ) -> Overload | Undecided | None:
         """Count run as open until release_capacity and return None, or return the obstacle."""
-        is_forced = is_forced or run.run_id in self._reserved_runs
-        if not is_forced and (obstacle := self._find_obstacle(run)):
+        if run.run_id in self._reserved_runs or run.run_id in self._state.runs.running:
+            return None
+        costs: dict[str, float] = {}
+        if not is_forced and (obstacle := self._find_obstacle(run, costs)):
             return obstacle
-        if run.run_id not in self._reserved_runs and run.run_id not in self._state.runs.running:
-            self._reserved_runs[run.run_id] = run
-            self._researcher_counts[run.researcher] += 1
-            self._count_owners(run, 1)
+        self._reserved_runs[run.run_id] = run, costs
+        self._researcher_counts[run.researcher] += 1
+        self._count_owners(run, costs, 1)
+        self._count_request(run.run_id, run.request_id)
         return None
 
     def release_capacity(self, runs: Iterable[Admission]) -> None:
         """Undo reserve_capacity, once the admissions are applied or have failed."""
         for run in runs:
-            self.release_run(run.run_id)
+            self._release_run(run.run_id)
+            if run.run_id not in self._state.runs.running:
+                self._forget_request(run.run_id)
 
-    def release_run(self, run_id: str) -> None:
-        """Undo any reservation of a run. The state counts it from the moment that it opens."""
-        if run := self._reserved_runs.pop(run_id, None):
-            decrement_count(self._researcher_counts, run.researcher)
-            self._count_owners(run, -1)
+    def record_run_change(self, run: Run) -> None:
+        """Note that an attempt has entered a phase. The state counts it once it is running."""
+        if run.phase != Phase.RUNNING:
+            self._forget_request(run.id)
+            return
+        self._release_run(run.id)
+        self.backlogs.record_opened_run(run)
+        if price := self._state.prices.prices.get(run.id):
+            self._count_request(run.id, price.terms.request_id)
 
-    def _count_owners(self, run: Admission, change: int) -> None:
+    def forget_ended_runs(self) -> None:
+        """Note that the state has been replaced."""
+        for run_id in (
+            self._request_ids.keys() - self._state.runs.running - self._reserved_runs.keys()
+        ):
+            self._forget_request(run_id)
+
+    def _release_run(self, run_id: str) -> None:
+        if reserved := self._reserved_runs.pop(run_id, None):
+            decrement_count(self._researcher_counts, reserved[0].researcher)
+            self._count_owners(*reserved, -1)
+
+    def _count_owners(self, run: Admission, costs: dict[str, float], change: int) -> None:
         counts = self._owner_counts
         for owner in run.owners:
             counts[owner] += change
+        for owner, cost in costs.items():
+            self._owner_work[owner] += change * cost
 
-    def record_answers(self) -> None:
-        """Note which of the measured owners have answered since the last call."""
-        for owner, measurement in self._measurements.items():
-            if (answer_count := self._state.answer_counts[owner]) > measurement.last_answer[1]:
-                measurement.last_answer = (self._get_time(), answer_count)
+    def _count_request(self, run_id: str, request_id: str) -> None:
+        if run_id not in self._request_ids:
+            self._request_ids[run_id] = request_id
+            self._request_counts[request_id] += 1
+
+    def _forget_request(self, run_id: str) -> None:
+        if request_id := self._request_ids.pop(run_id, None):
+            decrement_count(self._request_counts, request_id)
 
     def record_commit(self, duration_seconds: float) -> None:
         """Note how long this replica has just waited for a proposal to apply."""
-        if duration_seconds >= _BACKLOG_SECONDS:
-            self._backlog_time = self._get_time()
+        if duration_seconds >= _SLOW_COMMIT_SECONDS:
+            self.backlogs.slow_commit_time = self._get_time()
 
     def build_refusal(self, overload: Overload) -> OverloadedError:
         """Return the error for one refused run, whose retry follows those of earlier ones."""
         self.refusal_count += 1
-        retry_seconds, measurement = _DEFAULT_RETRY_SECONDS, overload.measurement
-        if measurement and (rate := overload.runs_per_second):
+        retry_seconds = _DEFAULT_RETRY_SECONDS
+        if backlog := overload.backlog:
             now = self._get_time()
+            if now > backlog.refusal_time + _REFUSAL_GAP_SECONDS:
+                backlog.overload_time = now
+            backlog.refusal_time = now
             retry_time = max(
                 # Each of the hub's machines refuses about as many runs as this one.
-                measurement.retry_time + self._count_machines() / rate,
-                now + max(overload.excess_count / rate, _MIN_RETRY_SECONDS),
+                backlog.retry_time + self._count_machines() * overload.run_seconds,
+                now + max(overload.excess_seconds, _MIN_RETRY_SECONDS),
             )
-            measurement.retry_time = min(retry_time, now + _MAX_RETRY_SECONDS)
-            retry_seconds = round(measurement.retry_time - now, 1)
+            backlog.retry_time = min(retry_time, now + _MAX_RETRY_SECONDS)
+            retry_seconds = round(backlog.retry_time - now, 1)
         message = f"{overload.cause}; submit the run again in {retry_seconds:g} s"
         return OverloadedError(message, retry_seconds)
 
-    def _find_obstacle(self, run: Admission) -> Overload | Undecided | None:
-        config, runs = self._config, self._state.runs
-        own_count = runs.running_counts[run.researcher] + self._researcher_counts[run.researcher]
-        if own_count >= config.max_open_runs_per_researcher:
-            return Overload(f"{run.researcher} has {own_count} open runs, the limit")
-        # Owners share their workers equally among researchers, so this many runs can precede run.
-        fair_count = (own_count + 1) * (len(runs.running_counts) + 1)
-        free_count = min(config.max_open_runs_per_owner, _TIMED_RUN_COUNT)
-        if len(runs.running) + len(self._reserved_runs) < free_count:
-            return None
-        self._sample_owners()
-        obstacles = [
-            self._assess_owner(owner, open_count, own_count, fair_count, run)
-            for owner in run.owners
-            if (open_count := len(runs.inboxes[owner]) + self._owner_counts[owner]) >= free_count
-        ]
-        if not obstacles:
-            return None
-        overload = next((item for item in obstacles if isinstance(item, Overload)), None)
-        return overload or next(filter(None, obstacles), None)
+    def _find_obstacle(
+        self, run: Admission, costs: dict[str, float]
+    ) -> Overload | Undecided | None:
+        """Add the cost of run at each owner that has a backlog to costs."""
+        config, state, name = self._config, self._state, run.researcher
+        own_count = state.runs.running_counts[name] + state.ballots.researcher_counts[name]
+        if (own_count := own_count + self._researcher_counts[name]) >= (
+            config.max_open_runs_per_researcher
+        ):
+            return Overload(f"{name} has {own_count} open runs, the limit")
+        short_count = min(config.max_open_runs_per_owner, _SHORT_RUN_COUNT)
+        inboxes, reserved_counts = state.runs.inboxes, self._owner_counts
+        max_costs, result = self.backlogs.max_costs, None
+        for owner in run.owners:
+            open_count = len(inboxes[owner]) + reserved_counts[owner]
+            if open_count >= short_count or open_count * max_costs[owner] >= _SHORT_WORK_SECONDS:
+                obstacle = self._assess_owner(owner, open_count, run, costs)
+                if isinstance(obstacle, Overload):
+                    return obstacle
+                result = result or obstacle
+        is_frequent = self._request_counts[run.request_id] >= _MAX_UNPRICED_RUN_COUNT
+        return Undecided() if is_frequent and self._awaits_cost(run) else result
+
+    def _awaits_cost(self, run: Admission) -> bool:
+        """Tell whether an owner is about to report a cost of run that may be high."""
+        costs, is_due = self.backlogs.costs, False
+        for owner in run.owners:
+            if (cost := costs[owner].get(run.request_id)) is None:
+                has_runs = self._state.runs.inboxes[owner] or self._owner_counts[owner]
+                reports_costs = self._state.owner_loads[owner].cost_microseconds is not None
+                is_due = is_due or bool(has_runs and reports_costs and not self._is_silent(owner))
+            elif cost < _COSTLY_RUN_SECONDS / 10:
+                # Hospitals differ in size, but much less than statistics do in cost.
+                return False
+        return is_due and _may_wait(run)
 
     def _assess_owner(
-        self, owner: str, open_count: int, own_count: int, fair_count: int, run: Admission
+        self, owner: str, open_count: int, run: Admission, costs: dict[str, float]
     ) -> Overload | Undecided | None:
-        measurement, limit = self._measurements.get(owner), self._config.max_open_runs_per_owner
-        if open_count >= limit:
-            cause = f"{owner} has {limit} open runs, the limit"
-            rate = measurement.answers_per_second if measurement else 0.0
-            return Overload(cause, measurement, open_count + 1 - limit, rate)
-        if _is_check(run):
+        if open_count >= (limit := self._config.max_open_runs_per_owner):
+            return Overload(f"{owner} has {limit} open runs, the limit")
+        # A key's binding needs no scan. Runs exclude an owner that is down, which beats a refusal.
+        if not run.terms or self._is_silent(owner):
             return None
-        rank = min(open_count + 1, fair_count)
-        if measurement is None:
-            return Undecided() if rank > UNTIMED_RUN_COUNT else None
-        researcher, backlog_count = measurement.largest_backlog
-        backlog_count = min(backlog_count, self._state.runs.running_counts[researcher])
-        if researcher != run.researcher:
-            # The queue's mean and speed are then those of the backlog, and say nothing of a burst.
-            if open_count - backlog_count < min(backlog_count, UNTIMED_RUN_COUNT):
-                return None
-            rank = min(rank, open_count + 1 - backlog_count + own_count + 1)
-        # Both checks price a run at the queue's mean, which says nothing of a few cheap runs.
-        if rank <= _TIMED_RUN_COUNT:
-            return None
-        if self._get_time() - measurement.last_answer[0] >= _SILENCE_SECONDS and self._is_silent(
-            owner
-        ):
-            return None
-        obstacle = self._assess_load(owner, rank, run, measurement)
-        if obstacle is None and rank > UNTIMED_RUN_COUNT:
-            obstacle = self._assess_speed(owner, rank - 1, run, measurement)
-        if not isinstance(obstacle, Overload):
-            return obstacle
-        now, delayed_ids = self._get_time(), measurement.delayed_run_ids
-        measurement.first_delay_time = min(measurement.first_delay_time, now)
-        if may_wait := len(delayed_ids) < MAX_DELAYED_RUN_COUNT:
-            delayed_ids.add(run.run_id)
-        may_wait &= now - measurement.first_delay_time < _MAX_DELAY_SECONDS
-        return Undecided() if may_wait or not obstacle.is_certain else obstacle
-
-    def _assess_load(
-        self, owner: str, rank: int, run: Admission, measurement: _Measurement
-    ) -> Overload | Undecided | None:
-        """Judge by owner's own report the run that it would compute as the rank-th."""
-        load = self._state.owner_loads[owner]
-        # Equal runs share a scan, so a small part of the queue would overstate the whole.
-        if load.queued_run_count < max(rank / 2, _MIN_ANSWER_COUNT) or not load.queue_milliseconds:
-            return None
-        rate = 1000 * load.queued_run_count / load.queue_milliseconds
         now, deadline_seconds = self._get_time(), run.deadline_milliseconds / 1000
-        if rank / rate <= _OVERLOADED_DEADLINE_SHARE * deadline_seconds:
+        backlog = self.backlogs.get_backlog(owner, now)
+        cost = costs[owner] = self.backlogs.costs[owner].get(run.request_id, MIN_COST_SECONDS)
+        work = backlog.get_preceding_work(run.researcher) + max(self._owner_work[owner], 0)
+        # The number of open runs that precede run, if they had the mean cost.
+        rank = open_count * min(work / max(backlog.work, MIN_COST_SECONDS), 1)
+        if work < _SHORT_WORK_SECONDS and rank < _SHORT_RUN_COUNT:
             return None
-        # A refusal names one owner, but the run returns to all of them.
-        measurements = filter(None, map(self._measurements.get, run.owners))
-        is_overloaded = any(item.retry_time > now for item in measurements)
-        if not is_overloaded and rank / rate <= _PADDED_DEADLINE_SHARE * deadline_seconds:
+        is_overloaded = now <= backlog.refusal_time + _REFUSAL_GAP_SECONDS
+        is_lasting = is_overloaded and now >= backlog.overload_time + _OVERLOAD_SECONDS
+        share = _OVERLOADED_DEADLINE_SHARE if is_lasting else DEADLINE_SHARE
+        max_seconds, speed = share * deadline_seconds, backlog.speed
+        if work + cost <= speed * max_seconds:
             return None
-        excess_count = rank - rate * deadline_seconds * _OVERLOADED_DEADLINE_SHARE
-        cause = f"{owner} needs at least {rank / rate:.0f} s for the runs before this one"
-        return Overload(cause, measurement, excess_count, rate)
-
-    def _assess_speed(
-        self, owner: str, open_count: int, run: Admission, measurement: _Measurement
-    ) -> Overload | Undecided | None:
-        """Judge a run that open_count runs precede by the rate of owner's answers."""
-        rate = measurement.answers_per_second
-        if rate == 0:
-            return Undecided()
-        excess_count = open_count + 1 - rate * run.deadline_milliseconds / 1000 * DEADLINE_SHARE
-        if excess_count <= 0:
+        # While runs are refused, the hub's own backlog is part of the overload.
+        slow_commit_time = -math.inf if is_overloaded else self.backlogs.slow_commit_time
+        if now < max(backlog.start_time, slow_commit_time) + _MEASUREMENT_SECONDS:
+            if rank < UNTIMED_RUN_COUNT and work <= _UNTIMED_DEADLINE_SHARE * deadline_seconds:
+                return None
+            if work >= rank * _COSTLY_RUN_SECONDS:
+                speed = _ASSUMED_SPEED
+            elif _may_wait(run):
+                return Undecided()
+            else:
+                speed *= _RECOVERY_FACTOR
+        # If no run has finished, the backlog takes at least as long as it has lasted.
+        speed = speed or min(work / max(now - backlog.start_time, work), _ASSUMED_SPEED)
+        if (seconds := (work + cost) / speed) <= max_seconds:
             return None
-        if measurement.start[0] < self._backlog_time:
-            return Undecided()
-        min_seconds = min(max(_MIN_ANSWER_COUNT / rate, _MIN_MEASUREMENT_SECONDS), _SILENCE_SECONDS)
-        cause = (
-            f"{owner} needs about {open_count / rate:.0f} s for its {open_count} open runs, more "
-            "than half of the deadline"
-        )
-        excess_count = min(excess_count, open_count + 1 - UNTIMED_RUN_COUNT)
-        is_certain = measurement.duration_seconds >= min_seconds
-        return Overload(cause, measurement, excess_count, rate, is_certain)
+        cause = f"{owner} needs about {seconds:.0f} s for the runs before this one"
+        return Overload(cause, backlog, seconds - max_seconds, cost / speed)
 
-    def _sample_owners(self) -> None:
-        now = self._get_time()
-        if now - self._sample_time >= _SAMPLE_INTERVAL_SECONDS:
-            self._sample_time = now
-            self.record_answers()
-            self._measurements = {
-                owner: self._measure_owner(owner, now)
-                for owner, inbox in self._state.runs.inboxes.items()
-                if len(inbox) >= _TIMED_RUN_COUNT
-            }
 
-    def _measure_owner(self, owner: str, now: float) -> _Measurement:
-        inbox, sample = self._state.runs.inboxes[owner], (now, self._state.answer_counts[owner])
-        measurement = self._measurements.get(owner)
-        if measurement is None or next(iter(inbox.values())).sequence > measurement.last_sequence:
-            # The queue may have been empty in between.
-            measurement = _Measurement(sample, sample, sample)
-        elif now - measurement.period_start[0] >= _PERIOD_SECONDS:
-            is_silent = sample[1] == measurement.start[1]
-            measurement.start = measurement.start if is_silent else measurement.period_start
-            measurement.period_start = sample
-        if measurement.period_start is sample:
-            counts = collections.Counter(run.researcher for run in inbox.values())
-            (measurement.largest_backlog,) = counts.most_common(1)
-        measurement.last_sequence = next(reversed(inbox.values())).sequence
-        measurement.duration_seconds = now - measurement.start[0]
-        # Answers come in batches, so the rate of a shorter measurement could be far too high.
-        duration_seconds = max(measurement.duration_seconds, _MIN_MEASUREMENT_SECONDS)
-        measurement.answers_per_second = (sample[1] - measurement.start[1]) / duration_seconds
-        return measurement
+def _may_wait(run: Admission) -> bool:
+    return run.waited_milliseconds < int(MAX_WAITED_SHARE * run.deadline_milliseconds)

@@ -132,7 +132,6 @@ class HubNode(Node):
     def handle_applied(self) -> None:
         """Feed the children, once for all the commands that were applied together."""
         super().handle_applied()
-        self._admission.record_answers()
         self._silence.schedule_check()
         self._ballot_timer.schedule_ticks()
         self._confirmer.propose_confirmations()
@@ -249,6 +248,7 @@ class HubNode(Node):
         self._outage_timer.schedule_after(_OUTAGE_SECONDS)
 
     def _handle_restored(self) -> None:
+        self._admission.forget_ended_runs()
         self._deadlines.track_runs()
         self._proposer.end_session()
         self._feed.record_reset()
@@ -261,10 +261,11 @@ class HubNode(Node):
     def _handle_report(self, owner: str) -> None:
         self._silence.record_report(owner)
         self._ballot_timer.record_report(owner)
+        self._admission.backlogs.record_report(owner)
 
     def _handle_run_change(self, run: Run) -> None:
+        self._admission.record_run_change(run)
         if run.phase == Phase.RUNNING:
-            self._admission.release_run(run.id)
             self._deadlines.track_run(run, is_replayed=not self._proposer.get_incarnation())
         elif run.id in self._deadlines.expiry_times and run.id not in self.state.runs.running:
             self._run_durations.record_duration(self._deadlines.get_age_seconds(run))

@@ -582,13 +582,13 @@ class Outcome(enum.IntEnum):
 class OwnerLoad(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """An owner's own account of its speed. It decides nothing that is committed."""
 
-    # The runs that await a worker, and the least padded time that the workers need for them.
-    queued_run_count: Count = 0
-    queue_milliseconds: Count = 0
     # How long the hub usually takes to answer a report, with the link's round trip.
     report_milliseconds: Count = 0
     # Whether a run awaits room in an escrow window for its debit.
     is_window_full: bool = False
+    # By request id, for some of its recent runs: how long one more holds all of the workers.
+    # None if the owner reports no costs.
+    cost_microseconds: dict[Name, Count] | None = None
 
 
 class Report(Call[list[Outcome]], frozen=True):

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from riverbend.hub import messages
+from riverbend.hub.admission import MAX_WAITED_SHARE
 from riverbend.hub.batching import Batcher
 from riverbend.hub.blobs.archive_items import decode_record
 from riverbend.hub.blobs.store import BlobStore
@@ -32,9 +33,8 @@ from riverbend.system.errors import (
 from riverbend.system.tracing import record_step
 from riverbend.transport.identity import Identity
 
-_REASSESSMENT_SECONDS = 0.1
-# The time before admission counts toward a deadline, up to this share. Owners get the rest.
-_MAX_WAITED_SHARE = 0.1
+# An undecided run is assessed again after a time that doubles from the first to the second.
+_MIN_REASSESSMENT_SECONDS, _MAX_REASSESSMENT_SECONDS = 0.04, 0.32
 _MAX_FINAL_RUN_COUNT = 1024
 # Waits expire at multiples of this, so that the reads that follow them share a barrier.
 _WAIT_GRANULARITY_SECONDS = 0.25
@@ -165,7 +165,7 @@ class RunApi:
             await self._link.call(
                 messages.RequireZcdp(document.compute_id(), document.datasets, call.is_key_new)
             )
-        ballot_number = call.ballot_number
+        ballot_number, delay_seconds = call.ballot_number, _MIN_REASSESSMENT_SECONDS
         while True:
             if ballot_number:
                 wait = messages.AwaitBallot(document.compute_id(), ballot_number)
@@ -173,7 +173,7 @@ class RunApi:
                     return _prepare_ballot_status(signed, ballot)
             waited_milliseconds = min(
                 (self._loop.time() - started_at) * 1000,
-                document.deadline_milliseconds * _MAX_WAITED_SHARE,
+                document.deadline_milliseconds * MAX_WAITED_SHARE,
             )
             admission = Admission.from_document(
                 signed, document, self._get_unix_milliseconds(), int(waited_milliseconds)
@@ -191,7 +191,8 @@ class RunApi:
             if isinstance(found, FoundRun):
                 break
             if not (ballot_number := found or 0):
-                await asyncio.sleep(_REASSESSMENT_SECONDS)
+                await asyncio.sleep(delay_seconds)
+                delay_seconds = min(2 * delay_seconds, _MAX_REASSESSMENT_SECONDS)
         record_step("admitted", [admission.run_id])
         await self._accept_run(caller, admission.run_id, found)
         resumption = hub_calls.ResumeRun(admission.run_id, True, call.omits_partials, call.run)

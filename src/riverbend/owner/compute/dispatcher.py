@@ -95,10 +95,6 @@ class Dispatcher(abc.ABC, Generic[_Statistic]):
         """Return how long the oldest queued work has waited."""
 
     @abc.abstractmethod
-    def measure_queue(self) -> tuple[int, float]:
-        """Return the number of queued runs, and the least seconds that they need."""
-
-    @abc.abstractmethod
     def estimate_run_seconds(self, statistic: _Statistic) -> float:
         """Return the least time of one run at an idle hospital, from public and noised values."""
 

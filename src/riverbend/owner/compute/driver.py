@@ -105,10 +105,6 @@ class ComputeDriver:
         """Return how long the oldest queued work has waited."""
         return self._dispatcher.get_queue_age_seconds()
 
-    def measure_queue(self) -> tuple[int, float]:
-        """Return the number of queued runs, and the least padded seconds that they need."""
-        return self._dispatcher.measure_queue()
-
     def estimate_run_seconds(self, request_id: str, dataset: str) -> float:
         """Return the queue's age plus a run's least padded time, or infinity without a plan."""
         digest = self._code.get_request(request_id, dataset).code_digest

@@ -101,10 +101,6 @@ class PaddedDispatcher(Dispatcher[PaddedStatistic]):
         """See Dispatcher."""
         return self._schedule.get_queue_age_seconds(self._loop.time())
 
-    def measure_queue(self) -> tuple[int, float]:
-        """See Dispatcher."""
-        return self._schedule.measure_queue()
-
     def estimate_run_seconds(self, statistic: PaddedStatistic) -> float:
         """See Dispatcher."""
         return statistic.get_padded_duration(1, max(len(self._schedule.workers), 1))

@@ -2,7 +2,6 @@
 
 import bisect
 import math
-import statistics
 from collections.abc import Mapping, Sequence
 
 from riverbend.owner.compute.arrays.elevator import Elevator, is_streamed
@@ -11,8 +10,6 @@ from riverbend.owner.compute.jobs import Batch, Job, Work, WorkerId
 from riverbend.owner.compute.padding.estimates import PaddedStatistic
 from riverbend.owner.compute.slow_replicas import SlowReplicaDetector
 
-# Far longer runs get only a share of the workers and delay a typical run by less than their time.
-_MAX_MEDIAN_MULTIPLE = 4
 # The partly started batches of a divided snapshot, as a share of the number of workers.
 _MAX_LEAD_SHARE = 2 / 3
 # A hospital has a backlog if its queue has been longer than this within that time.
@@ -70,20 +67,6 @@ class Schedule:
     def get_queue_age_seconds(self, now: float) -> float:
         """Return how long the oldest queued work has waited."""
         return now - self.queue[0].works[0].arrival_time if self.queue else 0.0
-
-    def measure_queue(self) -> tuple[int, float]:
-        """Return the number of queued runs, and their padded seconds if they share every scan."""
-        parameters: dict[PaddedStatistic, list[bytes]] = {}
-        for batch in self.queue:
-            if batch.statistic:
-                parameters.setdefault(batch.statistic, []).append(batch.works[0].parameters)
-        durations: list[float] = []
-        for statistic, items in parameters.items():
-            seconds = statistic.get_padded_duration(len(set(items)), 1)
-            durations += [seconds / len(items)] * len(items)
-        max_seconds = _MAX_MEDIAN_MULTIPLE * statistics.median(durations or [0])
-        seconds = sum(min(duration, max_seconds) for duration in durations)
-        return len(durations), seconds / self.count_workers(1)
 
     def queue_batch(self, batch: Batch) -> None:
         """Insert batch by the arrival of its first work, unless all its works have ended."""

@@ -34,7 +34,6 @@ _ENVELOPE_TIMEOUT_SECONDS = 2.0
 # takes longer than this shows an overloaded hub, for which fewer and larger reports are cheaper.
 _OVERLOAD_SECONDS = 0.15
 _RETRY_SECONDS = 0.05
-_LOAD_INTERVAL_SECONDS = 0.1
 # Settlements wait this long for a receipt that has other records too.
 _RECEIPT_DELAY_SECONDS = 1.0
 # A refund is final, so an interrupted run's client first gets this long to resume it.
@@ -58,8 +57,8 @@ class ReportStream:
     _uploader: EnvelopeUploader
     # That of the committed NetworkRecords, and the last that a report has carried.
     records_version: int = 0
-    # Returns the first two fields of OwnerLoad, the second in seconds.
-    measure_queue: Callable[[], tuple[int, float]] = lambda: (0, 0.0)
+    # Returns OwnerLoad.cost_microseconds.
+    take_costs: Callable[[], dict[str, int]] = dict
     # Returns RunTerms.day.
     get_latest_day: Callable[[], int] = lambda: 0
     _reported_version: int = 0
@@ -85,7 +84,6 @@ class ReportStream:
     _has_sent_ledger = False
     # When the last report started, and whether the next one is due even if it is empty.
     _report_time, _is_heartbeat_due = -math.inf, False
-    _load, _load_time = OwnerLoad(), -math.inf
     # Set once the hub has confirmed a report that left no record untold.
     is_complete: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -138,13 +136,9 @@ class ReportStream:
             self.request_heartbeat()
         self.start_heartbeats()
 
-    def _measure_load(self, now: float) -> OwnerLoad:
-        if now >= self._load_time + _LOAD_INTERVAL_SECONDS:
-            run_count, queue_seconds = self.measure_queue()
-            report_milliseconds = round(self._estimator.report_seconds * 1000)
-            self._load = OwnerLoad(run_count, round(queue_seconds * 1000), report_milliseconds)
-            self._load_time = now
-        return replace(self._load, is_window_full=self._queue.is_window_full())
+    def _measure_load(self) -> OwnerLoad:
+        report_milliseconds = round(self._estimator.report_seconds * 1000)
+        return OwnerLoad(report_milliseconds, self._queue.is_window_full(), self.take_costs())
 
     async def send_reports(self) -> None:
         """Send whatever is new, until cancelled."""
@@ -189,7 +183,7 @@ class ReportStream:
             and self.records_version == self._reported_version
         ):
             return False
-        load, version = self._measure_load(now), self.records_version
+        load, version = self._measure_load(), self.records_version
         report = replace(report, answers=self._declines, records_version=version, load=load)
         if self._votes:
             report, self._votes = replace(report, votes=self._votes), []

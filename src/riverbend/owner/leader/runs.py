@@ -14,6 +14,7 @@ from riverbend.node.base import get_unix_milliseconds
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.deadlines import DeadlineError, compute_deadline_seconds
 from riverbend.owner.compute.driver import ComputeDriver
+from riverbend.owner.leader.cost_reports import CostReporter
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.integrations import Integrator
@@ -102,6 +103,7 @@ class RunServer:
     _integrator: Integrator
     _queue: DebitQueue
     _uploader: EnvelopeUploader
+    _costs: CostReporter
     # Called with a run's id and one of RUN_RESULTS, or a reason such as "needs_deadline_45s".
     _on_result: Callable[[str, str], None]
     # Returns RunTerms.day.
@@ -132,6 +134,7 @@ class RunServer:
             self._run_ids.add(run_id)
             record_step("pulled", [run_id])
             self._queue.expects_holds = True
+            self._costs.record_run(run.request_id, datasets[0])
             terms = RunTerms.from_document(run, datasets[0], open_run.follows_loss)
             offer = _Offer(open_run.run, run, terms, deadline, expiry_time)
             self._link.tasks.create_task(self._serve_run(offer, open_run.sequence))

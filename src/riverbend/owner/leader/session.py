@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from riverbend.consensus.replica import Replica
 from riverbend.node.base import commit_command, get_unix_milliseconds, record_command
 from riverbend.owner.compute.driver import ComputeDriver
+from riverbend.owner.leader.cost_reports import CostReporter
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.owner.leader.integrations import Integrator
@@ -118,12 +119,14 @@ class HubSession:
         self._fetcher = RecordFetcher(state, self._replica, link, credentials, queue)
         self._integrator = Integrator(state, self._replica, link, self._compute)
         uploader = EnvelopeUploader(link, queue.needs_report.set)
-        parts = (credentials, state, link, self._compute, self._integrator, queue, uploader)
+        costs = CostReporter(state, self._compute, lambda: self._reports.request_heartbeat())
+        self._costs = costs
+        parts = (credentials, state, link, self._compute, self._integrator, queue, uploader, costs)
         callbacks = (self._finish_run, self._get_latest_day, lambda: bool(self.blocked_year))
         self._runs = RunServer(*parts, *callbacks)
         receipts = ReceiptBuilder(state, credentials.sign, position, max_position=position)
         version = state.read_network_records().version
-        getters = (self._compute.measure_queue, self._get_latest_day)
+        getters = (costs.take_costs, self._get_latest_day)
         self._reports = ReportStream(
             state, link, session.number, queue, receipts, uploader, version, *getters
         )
@@ -160,6 +163,7 @@ class HubSession:
             self._add_runs(work, answered_at)
         if request_ids := [request_id for _, request_id in work.integrations]:
             self._link.tasks.create_task(self._integrator.prefetch_integrations(request_ids))
+            self._costs.record_integrations(request_ids)
         if work.cancellations and self._is_synced and not self._is_vetoing:
             self._is_vetoing = True
             self._link.tasks.create_task(self._veto_requests(work.cancellations))

@@ -149,10 +149,6 @@ class RoundDispatcher(Dispatcher[Statistic]):
         """See Dispatcher."""
         return self._scheduler.get_queue_age_seconds(self._loop.time())
 
-    def measure_queue(self) -> tuple[int, float]:
-        """See Dispatcher."""
-        return self._scheduler.measure_queue()
-
     def estimate_run_seconds(self, statistic: Statistic) -> float:
         """See Dispatcher."""
         worker_count = self._scheduler.queue.count_workers()

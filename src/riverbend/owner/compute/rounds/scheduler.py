@@ -4,7 +4,6 @@ Every reply that it sees has passed a node's gate, so no decision here needs a p
 """
 
 import math
-import statistics
 from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
@@ -44,8 +43,6 @@ from riverbend.transport.rpc import decode_error
 _SLOW_REPLICA_FACTOR = 1.5
 # For this long after an ordinary run, rounds of wide plans leave one replica to ordinary ones.
 _ORDINARY_MEMORY_SECONDS = 3600.0
-# Far longer runs leave a replica to the others, and delay a typical run by less than their time.
-_MAX_MEDIAN_MULTIPLE = 4
 # Noise exceeds its mean by this many scales once in 5,000 draws.
 _MAX_NOISE_SCALE_COUNT = 8
 # The CPU limit of an interrupted run grows at least by this factor.
@@ -173,22 +170,11 @@ class RoundScheduler:
     def estimate_worker_seconds(self, statistic: Statistic) -> float:
         """Return for how long one more run of a backlog holds a worker. All inputs are noised."""
         seconds = statistic.cost.seconds + PART_OVERHEAD_SECONDS + statistic.get_sealing_seconds()
+        if (delay_seconds := estimate_delay_seconds(statistic)) > LONG_ROUND_SECONDS:
+            # Long rounds leave up to all replicas but one to others.
+            return (seconds + delay_seconds) * len(self.queue.replicas)
         # The noise of ordinary runs grows far less than their number.
-        return seconds + estimate_delay_seconds(statistic) / (1 if statistic.is_wide else 8)
-
-    def measure_queue(self) -> tuple[int, float]:
-        """Return the number of queued runs, and their seconds if equal ones share a scan."""
-        parameters: dict[Statistic, list[bytes]] = {}
-        for batch in self.queue.batches:
-            if batch.is_needed():
-                parameters.setdefault(batch.statistic, []).append(batch.works[0].parameters)
-        durations: list[float] = []
-        for statistic, items in parameters.items():
-            seconds = self.estimate_worker_seconds(statistic) * len(set(items))
-            durations += [seconds / len(items)] * len(items)
-        max_seconds = _MAX_MEDIAN_MULTIPLE * statistics.median(durations or [0])
-        seconds = sum(min(duration, max_seconds) for duration in durations)
-        return len(durations), seconds * self.queue.get_min_slowdown() / self.queue.count_workers()
+        return seconds + delay_seconds / (1 if statistic.is_wide else 8)
 
     def get_stall_seconds(self, now: float) -> float:
         """Return how long work has been pending, past any expected time, without progress."""

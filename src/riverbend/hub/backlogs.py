@@ -1,0 +1,138 @@
+"""How long each owner needs for its open runs, by their reported costs and its measured speed.
+
+All times are on this replica's own clock, and nothing here is committed.
+"""
+
+import collections
+import math
+from dataclasses import dataclass, field
+
+from riverbend.hub.state.machine import HubState
+from riverbend.hub.state.run import Run
+
+# No run costs an owner less, since its leader handles each one. This is also an unreported cost.
+MIN_COST_SECONDS = 0.001
+_MAX_COST_COUNT = 1024
+# A backlog is counted again after this long, or after the second for each open run of the hub.
+_SAMPLE_SECONDS, _SAMPLE_SECONDS_PER_RUN = 0.1, 100e-6
+# A speed covers the last one to two periods of this length.
+_PERIOD_SECONDS = 2.0
+# Answers come in batches, so the speed of a shorter time could be far too high.
+_MIN_MEASUREMENT_SECONDS = 0.5
+
+
+@dataclass(slots=True)
+class Backlog:
+    """The open runs of one owner. Their work is in seconds of the whole hospital, as reported."""
+
+    # When it began, and the time of its last count.
+    start_time: float
+    sample_time: float
+    answer_count: int
+    # By run id. It has the runs that were open at sample_time, or have opened since.
+    costs: dict[str, float] = field(default_factory=dict)
+    work: float = 0.0
+    # The researcher with the most work at sample_time, and her work.
+    largest_share: tuple[str, float] = ("", 0.0)
+    finished_work: float = 0.0
+    # (time, finished_work) at the start of the previous and of the current period.
+    periods: collections.deque[tuple[float, float]] = field(
+        default_factory=lambda: collections.deque(maxlen=2)
+    )
+    # The work that the owner has recently finished per second.
+    speed: float = 0.0
+    # The same at the first count after the hub's last slow commit.
+    recovery: tuple[float, float] = (-math.inf, 0.0)
+    # The first and the last refusal of a series, and when the owner has room for those runs.
+    overload_time: float = math.inf
+    refusal_time: float = -math.inf
+    retry_time: float = 0.0
+
+    def get_preceding_work(self, researcher: str) -> float:
+        """Owners work in arrival order, but one researcher's backlog delays mostly her own runs."""
+        name, work = self.largest_share
+        return self.work if name == researcher else min(self.work, 2 * (self.work - work))
+
+
+class Backlogs:
+    """Keeps a Backlog only for the owners that get_backlog has been asked about."""
+
+    def __init__(self, state: HubState) -> None:
+        self._state = state
+        # By owner and request id, oldest first.
+        self.costs: dict[str, dict[str, float]] = collections.defaultdict(dict)
+        # By owner, the largest of those.
+        self.max_costs: dict[str, float] = collections.defaultdict(lambda: MIN_COST_SECONDS)
+        # Answers are then queued at the hub, so that owners only seem slow.
+        self.slow_commit_time = -math.inf
+        self._backlogs: dict[str, Backlog] = {}
+
+    def record_report(self, owner: str) -> None:
+        """Take the costs from the OwnerLoad that owner has just reported."""
+        if not (reported := self._state.owner_loads[owner].cost_microseconds):
+            return
+        costs, max_cost, is_max_lost = self.costs[owner], self.max_costs[owner], False
+        for request_id, microseconds in reported.items():
+            previous_cost = costs.pop(request_id, 0.0)
+            cost = costs[request_id] = max(microseconds / 1e6, MIN_COST_SECONDS)
+            is_max_lost |= cost < previous_cost == max_cost
+            max_cost = max(max_cost, cost)
+            if cost > 2 * previous_cost and (backlog := self._backlogs.get(owner)):
+                # Only the count of a short backlog is cheap.
+                backlog.sample_time -= _SAMPLE_SECONDS
+        while len(costs) > _MAX_COST_COUNT:
+            is_max_lost |= costs.pop(next(iter(costs))) == max_cost > MIN_COST_SECONDS
+        self.max_costs[owner] = max(costs.values()) if is_max_lost else max_cost
+
+    def _get_cost(self, costs: dict[str, float], run_id: str) -> float:
+        price = self._state.prices.prices.get(run_id)
+        return costs.get(price.terms.request_id, MIN_COST_SECONDS) if price else 0.0
+
+    def record_opened_run(self, run: Run) -> None:
+        """Add a run that has just become running to the backlogs of its owners."""
+        for owner in self._backlogs.keys() & run.owners if self._backlogs else ():
+            backlog, inbox = self._backlogs[owner], self._state.runs.inboxes[owner]
+            if len(inbox) <= 1:
+                # The owner has been idle.
+                del self._backlogs[owner]
+            else:
+                cost = backlog.costs[run.id] = self._get_cost(self.costs[owner], run.id)
+                backlog.work += cost
+
+    def get_backlog(self, owner: str, now: float) -> Backlog:
+        """Return the backlog of owner, which is counted again if that is due."""
+        backlog, run_count = self._backlogs.get(owner), len(self._state.runs.running)
+        interval_seconds = max(_SAMPLE_SECONDS, run_count * _SAMPLE_SECONDS_PER_RUN)
+        if backlog and now < backlog.sample_time + interval_seconds:
+            return backlog
+        inbox = self._state.runs.inboxes[owner]
+        if not backlog or backlog.costs.keys().isdisjoint(inbox):
+            backlog = self._backlogs[owner] = Backlog(now, now, self._state.answer_counts[owner])
+            backlog.periods.append((now, 0.0))
+        self._measure_speed(owner, backlog, now)
+        costs, shares = self.costs[owner], collections.defaultdict[str, float](float)
+        backlog.costs = {run_id: self._get_cost(costs, run_id) for run_id in inbox}
+        for run, cost in zip(inbox.values(), backlog.costs.values(), strict=True):
+            shares[run.researcher] += cost
+        backlog.work, backlog.sample_time = sum(shares.values()), now
+        backlog.largest_share = max(shares.items(), key=lambda item: item[1], default=("", 0.0))
+        return backlog
+
+    def _measure_speed(self, owner: str, backlog: Backlog, now: float) -> None:
+        inbox, answer_count = self._state.runs.inboxes[owner], self._state.answer_counts[owner]
+        if ended_costs := [cost for run_id, cost in backlog.costs.items() if run_id not in inbox]:
+            # A run that has ended at its deadline is no finished work.
+            answered_share = min((answer_count - backlog.answer_count) / len(ended_costs), 1)
+            backlog.finished_work += sum(ended_costs) * answered_share
+        backlog.answer_count, periods = answer_count, backlog.periods
+        # A period also lasts for a few answers, which can take longer.
+        is_long = now - periods[-1][0] >= _PERIOD_SECONDS
+        max_cost = max(ended_costs, default=math.inf)
+        if is_long and backlog.finished_work - periods[-1][1] >= 4 * max_cost:
+            periods.append((now, backlog.finished_work))
+        if backlog.recovery[0] < self.slow_commit_time:
+            backlog.recovery = now, backlog.finished_work
+        backlog.speed = max(
+            (backlog.finished_work - work) / max(now - time, _MIN_MEASUREMENT_SECONDS)
+            for time, work in (periods[0], max(periods[0], backlog.recovery))
+        )
