@@ -170,7 +170,9 @@ def test_the_receipts_of_expired_runs_do_not_starve_new_holds(scenario):
 
 
 def test_an_overloaded_hospital_keeps_delivering(scenario):
-    set_budget(scenario, 19)
+    # The window is below one charge, and the budget makes no run wait at the hub.
+    set_budget(scenario, 100)
+    scenario.set_policy(escrow_allowance=19 * scenario.workload.epsilon // 20)
     delay_reports(scenario, 0.8)
     run_ids = []
     for _ in range(50):
