@@ -250,7 +250,7 @@ async def execute_run(
     )
     started_at, listing = time.monotonic(), None
     if lists_catalogs:
-        listing = asyncio.create_task(hub.call(ListCatalogs(None, True), _TIMEOUT_SECONDS))
+        listing = asyncio.create_task(hub.call(ListCatalogs(None, True, run_id), _TIMEOUT_SECONDS))
     while status.state not in hub_calls.FINAL_RUN_STATES:
         waited_seconds = time.monotonic() - started_at
         call = hub_calls.GetRunStatus(run_id, True, hub_calls.MAX_RUN_WAIT_SECONDS)

@@ -32,3 +32,14 @@ def test_a_backup_succeeds_although_a_checkpoint_is_due_during_each_copy(tmp_pat
         monkeypatch.setattr(shutil, "copyfile", copy_slowly)
         assert backup.create_backup(config, tmp_path / "backup.tar").last_index == 1
         assert manager.is_checkpoint_due(0)
+
+
+def test_a_checkpoint_starts_in_the_pause_after_a_burst(tmp_path):
+    with open_storage(tmp_path) as (storage, _):
+        manager = SnapshotManager(storage, None, None, None, None)
+        manager._unsaved_byte_count, manager._last_apply_time = 1, 100
+        manager._unsaved_apply_seconds = 0.05
+        assert not manager.is_checkpoint_due(101)
+        manager._unsaved_apply_seconds = 0.4
+        assert not manager.is_checkpoint_due(100.1)
+        assert manager.is_checkpoint_due(101)

@@ -116,10 +116,10 @@ class RowHistogramClient(CatalogClient):
         limit, advice = row_limits.advise_row_limit(check.release, histogram)
         return replace(check, advised_max_rows=limit, row_limit_advice=advice)
 
-    def _prepare_result(self, request: RequestDocument) -> None:
+    def _prepare_result(self, run_id: str, request: RequestDocument) -> None:
         """Look for histograms while the run executes, so that its result does not wait for them."""
         if row_limits.can_cut_off_rows(request.release):
-            self._start_lookup()
+            self._start_lookup(run_id)
 
     async def _build_result(self, run_id: str, status: RunStatus) -> Result:
         lookup = self._lookup if run_id in self._own_run_ids else None
@@ -142,18 +142,20 @@ class RowHistogramClient(CatalogClient):
             result.load_row_histogram = functools.partial(row_limits.convert_histogram, *arguments)
         return result
 
-    def _start_lookup(self) -> asyncio.Task[dict[str, _DatasetHistogram]]:
+    def _start_lookup(
+        self, run_id: str | None = None
+    ) -> asyncio.Task[dict[str, _DatasetHistogram]]:
         is_expired = time.monotonic() > self._lookup_time + _CACHE_SECONDS
         if not self._lookup or (is_expired and self._lookup.done()):
-            self._lookup = asyncio.create_task(self._fetch_histograms())
+            self._lookup = asyncio.create_task(self._fetch_histograms(run_id))
             self._lookup.add_done_callback(discard_outcome)
             self._lookup_time = time.monotonic()
         return self._lookup
 
-    async def _fetch_histograms(self) -> dict[str, _DatasetHistogram]:
+    async def _fetch_histograms(self, run_id: str | None = None) -> dict[str, _DatasetHistogram]:
         """Return the latest histogram of each dataset that the hub serves at once."""
         try:
-            rows = await self._hub.call(ListCatalogs(None, True), _LISTING_TIMEOUT_SECONDS)
+            rows = await self._hub.call(ListCatalogs(None, True, run_id), _LISTING_TIMEOUT_SECONDS)
         except RiverbendError:
             return {}
         pairs: list[tuple[str, _DatasetHistogram]] = []

@@ -320,7 +320,7 @@ class RunReader(BaseClient):
         if signed := self._own_runs.get(run_id):
             request_id = decode(signed.payload, RunDocument).request_id
             if request := self._requests.find_value(request_id):
-                self._prepare_result(request[1].request)
+                self._prepare_result(run_id, request[1].request)
         while True:
             called_at = time.monotonic()
             waited_seconds = called_at - started_at
@@ -341,8 +341,8 @@ class RunReader(BaseClient):
                 status = await self._resume_own_run(run_id)
             on_progress(read_run(run_id, status))
 
-    def _prepare_result(self, request: RequestDocument) -> None:
-        """Start the calls that the result of an own, awaited run of request will need."""
+    def _prepare_result(self, run_id: str, request: RequestDocument) -> None:
+        """Start the calls that the result of an own, awaited run will need."""
 
     async def _resume_own_run(self, run_id: str) -> RunStatus:
         """Reading never spends, so only the client that asked for a run continues it unasked."""

@@ -213,7 +213,9 @@ class RequestApi:
         return self._listings.list_datasets(call.datasets, call.allows_omissions, caller)
 
     async def _list_catalogs(self, caller: Identity, call: ListCatalogs) -> list[CatalogRow]:
-        await self._prepare_read(caller)
+        is_admitted = self._replica.is_active and call.run_id in self._state.runs.running
+        if not is_admitted or call.request_id or self._state.generations.find_access_error():
+            await self._prepare_read(caller)
         if call.request_id is None:
             return self._listings.list_catalogs(caller, call)
         self._listings.find_request(caller, call.request_id)

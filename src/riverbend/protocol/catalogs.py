@@ -72,6 +72,8 @@ class ListCatalogs(Call[list[CatalogRow]], frozen=True):
     request_id: Name | None = None
     # As in ListRuns.
     allows_omissions: bool = False
+    # A run that the caller is waiting for. The list may be as old as that run's admission.
+    run_id: Name | None = None
 
 
 class GetCatalogRun(Call[RunStatus], frozen=True):

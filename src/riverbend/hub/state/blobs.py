@@ -7,11 +7,10 @@ import msgspec
 from riverbend.hub.blobs.format import ITEM_HEADER, Extent, Item
 from riverbend.hub.state.commands import OpenStore, StoredBlob, StoreSession
 from riverbend.node.store import Store
-from riverbend.protocol.encoding import decode, encode
 from riverbend.system.errors import UnavailableError
 
 
-class StoreRecord(msgspec.Struct, array_like=True):
+class StoreRecord(msgspec.Struct, frozen=True, array_like=True):
     """A machine's current StoreSession nonce and incarnation, and the number of its last batch."""
 
     nonce: int = 0
@@ -24,8 +23,7 @@ class BlobTable:
 
     def __init__(self, store: Store) -> None:
         self._store = store
-        rows = store.execute("SELECT name, record FROM stores")
-        self._stores = {name: decode(record, StoreRecord) for name, record in rows}
+        self._stores = store.open_table("stores", StoreRecord)
         # An archive is committed only in the generation in which it was planned.
         self.generation = store.get_setting("blob_generation")
         # That of the command being applied; see consensus/file_quorum.py.
@@ -46,16 +44,11 @@ class BlobTable:
         if previous.incarnation == command.previous_incarnation:
             batch_number = previous.batch_number if previous.nonce == command.store.nonce else 0
             record = StoreRecord(command.store.nonce, command.incarnation, batch_number)
-            self._save_store(command.store.name, record)
+            self._stores[command.store.name] = record
 
     def close_stores(self) -> None:
         """Refuse every batch and acknowledgment from before this moment."""
         self._stores.clear()
-        self._store.execute("DELETE FROM stores")
-
-    def _save_store(self, name: str, record: StoreRecord) -> None:
-        self._stores[name] = record
-        self._store.execute("INSERT OR REPLACE INTO stores VALUES (?, ?)", (name, encode(record)))
 
     def check_session(self, session: StoreSession) -> None:
         """Raise UnavailableError unless session is its machine's current one."""
@@ -67,8 +60,7 @@ class BlobTable:
         record = self.get_store(session.name)
         if number <= record.batch_number:
             raise UnavailableError(f"batch {number} of {session.name} is repeated or overtaken")
-        record.batch_number = number
-        self._save_store(session.name, record)
+        self._stores[session.name] = StoreRecord(record.nonce, record.incarnation, number)
 
     def check_quorum(self, blob: StoredBlob) -> None:
         """Raise UnavailableError if too many of the stores that synced blob may have lost it."""
