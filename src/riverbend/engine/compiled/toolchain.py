@@ -4,7 +4,7 @@ It imports nothing of Riverbend, so that such a process starts quickly.
 """
 
 import functools
-import platform
+import os
 import resource
 import sys
 from typing import Any
@@ -31,7 +31,7 @@ def _load_llvm() -> Any:
 @functools.cache
 def list_instruction_sets() -> list[Any]:
     """Return the instruction sets that this processor has, the fastest first."""
-    features = _load_llvm().get_host_cpu_features() if platform.machine() == "x86_64" else {}
+    features = _load_llvm().get_host_cpu_features() if os.uname().machine == "x86_64" else {}
     return [name for name, needed in _FEATURES.items() if all(map(features.get, needed))]
 
 
@@ -54,10 +54,16 @@ def compile_source(source: str, instruction_set: str) -> bytes:
     module = llvm.parse_assembly(source)
     module.triple, module.data_layout = machine.triple, str(machine.target_data)
     module.verify()
-    options = llvm.create_pipeline_tuning_options(speed_level=1)
-    options.loop_vectorization = options.slp_vectorization = options.loop_unrolling = False
-    builder = llvm.create_pass_builder(machine, options)
-    builder.getModulePassManager().run(module, builder)
+    # LLVM's lowest level of optimization takes four times as long as these, for equally fast code.
+    passes = llvm.create_new_module_pass_manager()
+    passes.add_sroa_pass()
+    passes.add_instruction_combine_pass()
+    passes.add_simplify_cfg_pass()
+    passes.add_loop_rotate_pass()
+    passes.add_aggressive_dce_pass()
+    passes.add_loop_deletion_pass()
+    passes.add_simplify_cfg_pass()
+    passes.run(module, llvm.create_pass_builder(machine, llvm.create_pipeline_tuning_options()))
     return bytes(machine.emit_object(module))
 
 
@@ -93,6 +99,9 @@ def _run_child(instruction_set: str, max_cpu_seconds: str, max_memory_bytes: str
     # The loader can abort too, which must not happen first in a worker.
     LoadedCode(object_code)
     sys.stdout.buffer.write(object_code)
+    sys.stdout.flush()
+    # The destructors of Python and LLVM would take a tenth of the time.
+    os._exit(0)
 
 
 if __name__ == "__main__":
