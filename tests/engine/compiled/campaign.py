@@ -24,7 +24,8 @@ from riverbend.engine.compiled.toolchain import list_instruction_sets
 from riverbend.query.compiler import compile_statistic
 from riverbend.query.limits import raise_recursion_limit
 from riverbend.query.refusals import RefusalError
-from tests.engine.compiled.harness import assert_same_values, lower_limits
+from riverbend.storage.tiles.layouts import list_tile_layouts
+from tests.engine.compiled.harness import assert_same_values, lower_limits, omit_heavy_kernels
 from tests.engine.neighbour_statistics import NeighbourQueryGenerator, generate_statistic
 from tests.query import clinic
 from tests.query.generator import QueryGenerator, generate_case, generate_rows, write_rows
@@ -74,18 +75,27 @@ def write_dataset(number, family, directory):
     return write_rows(rows, directory, segment_row_count=300 if number % 4 == 0 else 10**6)
 
 
+def has_heavy_patient(snapshot):
+    layout = list_tile_layouts(snapshot.schema)[0]
+    tile_sets = (snapshot.get_tile_set(index, layout) for index in range(len(snapshot.segments)))
+    return any(tile_set.locate_partition().heavy for tile_set in tile_sets)
+
+
 def compare_dataset(number, directory, instruction_sets=(), seeds=None):
     """Yield each seed of a dataset with its outcome, or with the exception of its comparison."""
     family, limits = FAMILIES[number % len(FAMILIES)], LIMITS[number % len(LIMITS)]
     available = list_instruction_sets()
     snapshot = write_dataset(number, family, directory)
-    with lower_limits(*limits) if limits else contextlib.nullcontext():
+    with contextlib.ExitStack() as stack:
+        if limits:
+            stack.enter_context(lower_limits(*limits))
+        elif not has_heavy_patient(snapshot):
+            stack.enter_context(omit_heavy_kernels())
         for seed in range(number * SEEDS_PER_DATASET, (number + 1) * SEEDS_PER_DATASET):
             if seeds and seed not in seeds:
                 continue
             statistic, plan, batch = generate_batch(seed, family)
-            # Compiled scans can execute a plan with wide values on small patients.
-            plan, context = replace(plan, duckdb_reason=None), f"{statistic.sql}\n{batch}"
+            context = f"{statistic.sql}\n{batch}"
             try:
                 for name in instruction_sets or [available[seed % len(available)]]:
                     arguments = plan, statistic.parameters, snapshot, batch, name

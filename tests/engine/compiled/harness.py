@@ -10,6 +10,7 @@ from riverbend.engine.compiled.toolchain import compile_source, list_instruction
 from riverbend.engine.reference import executor as reference
 from riverbend.query.compiler import compile_statistic
 from riverbend.storage.tiles import arrangement
+from riverbend.storage.tiles.tile_set import LIGHT_ROW_LIMIT
 from tests.engine.compiled.guards import guard_memory
 from tests.query.harness import make_statistic
 
@@ -45,9 +46,16 @@ def assert_same_sql(snapshot, sql, max_rows=7, batch=({},), instruction_set=None
 def lower_limits(light_row_limit, max_scratch_bytes=program.MAX_VECTOR_SCRATCH_BYTES):
     """Make small patients heavy. With little scratch memory, their kernel has one lane."""
     with contextlib.ExitStack() as stack:
-        for module in (arrangement, executor, program):
+        for module in (arrangement, program):
             stack.enter_context(mock.patch.object(module, "LIGHT_ROW_LIMIT", light_row_limit))
-        stack.enter_context(
-            mock.patch.object(program, "MAX_VECTOR_SCRATCH_BYTES", max_scratch_bytes)
-        )
+        limits = {"MAX_VECTOR_SCRATCH_BYTES": max_scratch_bytes, "HEAVY_ROW_LIMIT": 24}
+        stack.enter_context(mock.patch.multiple(program, **limits))
         yield
+
+
+def omit_heavy_kernels():
+    """For a snapshot without heavy patients, this saves two thirds of each compilation."""
+    choose = program._choose_kernels
+    return mock.patch.object(
+        program, "_choose_kernels", lambda emit, limit: choose(emit, min(limit, LIGHT_ROW_LIMIT))
+    )

@@ -28,6 +28,9 @@ from tests.query import clinic
 from tests.query.generator import generate_rows, write_rows
 from tests.query.harness import compile_sql
 
+PAIR_SQL = "SELECT count(*) FROM visits a JOIN visits b USING (patient_id) WHERE a.age * b.age > 9"
+SEARCH_SQL = f"""SELECT sum((SELECT count(*) FROM visits b
+  WHERE b.patient_id = a.patient_id AND {LINKS[1]}) % 9) FROM visits a"""
 OMOP_PATHS = [*OMOP_EXAMPLE_PATHS, *sorted(ROOT.glob("benchmarks/holdout_omop/*.toml"))]
 
 
@@ -124,6 +127,34 @@ def test_different_statistics_share_a_pass(snapshot, monkeypatch):
         np.testing.assert_array_equal(run.read_values(), values)
 
 
+def test_the_cpu_time_of_a_run_hides_the_real_time_of_heavy_tiles(uneven_snapshot, monkeypatch):
+    queries = "SELECT count(*) FROM visits", SEARCH_SQL, PAIR_SQL
+    statistics = [compile_here(compile_sql(sql), {}, uneven_snapshot) for sql in queries]
+    assert [item.pads_heavy_tiles for item in statistics] == [True, True, False]
+    morsels = [x for x in list_morsels(len(uneven_snapshot.segments)) if x.region == "heavy"]
+
+    def read_clock():
+        clock[0] += 2**-17
+        return clock[0]
+
+    def measure_runs(call_seconds):
+        def scan_blocks(*arguments):
+            clock[0] += call_seconds
+            driver(*arguments)
+
+        for statistic in statistics:
+            statistic.scan_blocks = scan_blocks
+        runs = [passes.BoundRun(statistic, {}) for statistic in statistics]
+        passes.scan_morsels(runs, morsels, pads_heavy_tiles=True)
+        return [run.meter.cpu_seconds for run in runs]
+
+    clock, driver = [1.0], statistics[0].scan_blocks
+    monkeypatch.setattr(passes.time, "thread_time", read_clock)
+    fast, slow = measure_runs(0), measure_runs(2**-10)
+    assert fast[:2] == pytest.approx(slow[:2], abs=1e-9)
+    assert slow[2] > fast[2]
+
+
 def test_a_batch_past_its_limit_leaves_the_pass_to_the_others(snapshot, monkeypatch):
     monkeypatch.setattr(passes, "SHARED_BLOCK_STEP_COUNT", 20)
     monkeypatch.setattr(passes, "_CALL_STEP_COUNT", 100)
@@ -162,7 +193,7 @@ def test_heavy_tiles_take_the_time_of_their_capacity(snapshot, monkeypatch):
 
 
 def test_only_pooled_tiles_are_counted_at_the_cost_of_the_highest_patient(snapshot):
-    statistic = compile_here(compile_sql(build_search_sql(LINKS[1])), {}, snapshot)
+    statistic = compile_here(compile_sql(SEARCH_SQL), {}, snapshot)
     assert [kernel.max_step_count for kernel in statistic.kernels] == [128, 512, 16_384]
     step_seconds, pooled_step_seconds = statistic.heavy_step_seconds
     assert step_seconds == statistic.kernels[1].count_step_seconds() < pooled_step_seconds

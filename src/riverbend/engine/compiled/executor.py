@@ -25,7 +25,7 @@ from riverbend.model.statistic import ParameterDomain
 from riverbend.query.plan import Plan
 from riverbend.query.render.expression_sql import Parameters
 from riverbend.storage.snapshot import Snapshot
-from riverbend.storage.tiles.tile_set import LANE_COUNT, LIGHT_ROW_LIMIT, HeavyCapacity
+from riverbend.storage.tiles.tile_set import LANE_COUNT, HeavyCapacity
 
 # These were fitted to synthetic visits; see journal/compiled-scans.md. A run on an index takes the
 # first share of the time, and code that values can skip takes the second share of its count.
@@ -52,15 +52,15 @@ class CompiledStatistic:
         # The results of the inputs that read no parameter, once a run has computed them.
         self._constants: dict[Derived[Any], Any] = {}
         self.scratch_bytes = max(mmap.PAGESIZE, *(kernel.scratch_bytes for kernel in self.kernels))
-        self._light_count = sum(x.max_step_count <= LIGHT_ROW_LIMIT for x in self.kernels)
+        self.pads_heavy_tiles = self.kernels[-1].lane_count > 1
         # The most time for each step of a HeavyCapacity. Sorts cost most in the highest tiles, and
         # the work for each patient in the lowest, which are like light ones.
-        step_seconds = [kernel.count_step_seconds() for kernel in self.kernels]
-        self.heavy_step_seconds = max(step_seconds[: self._light_count + 1]), max(step_seconds)
+        step_seconds = [x.count_step_seconds() * self.pads_heavy_tiles for x in self.kernels]
+        self.heavy_step_seconds = max(step_seconds[:2]), max(step_seconds)
 
     def count_scan_seconds(self) -> float:
-        """Return the most time that one patient adds to one run's scan of any light morsels."""
-        kernels = (self.kernels[index] for index in self.list_kernel_indexes("light"))
+        """Return the most time that one patient adds to one run's padded scan of any morsels."""
+        kernels = self.kernels[:1] if self.pads_heavy_tiles else self.kernels
         return max(kernel.count_patient_seconds() for kernel in kernels)
 
     def count_heavy_seconds(self, capacity: HeavyCapacity) -> float:
@@ -88,9 +88,8 @@ class CompiledStatistic:
 
     def list_kernel_indexes(self, region: str) -> range:
         """Return the indexes of the kernels that share the tiles of a region."""
-        if region == "heavy":
-            return range(min(self._light_count, len(self.kernels) - 1), len(self.kernels))
-        return range(self._light_count)
+        count = len(self.kernels)
+        return range(min(count - 1, 1), count) if region == "heavy" else range(1)
 
     def execute(self, parameters: Parameters) -> NDArray[np.int64]:
         """Return the exact components over all patients."""

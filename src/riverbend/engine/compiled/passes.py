@@ -220,24 +220,28 @@ def _describe_calls(
     return calls
 
 
-def _scan_morsel(runs: Sequence[BoundRun], morsel: Morsel, pads_heavy_tiles: bool) -> None:
+def _scan_morsel(runs: Sequence[BoundRun], morsel: Morsel, is_padded: bool) -> None:
     """Add a morsel to runs, which have one snapshot and one partition."""
     cpu_time = time.thread_time()
     statistic, partition = runs[0].statistic, runs[0].partition
     tile_set = statistic.snapshot.get_tile_set(morsel.segment_index, partition.layout)
     calls = _describe_calls(runs, tile_set, morsel.region)
     # No row affects the time up to here.
-    start_time = time.thread_time() if morsel.region == "heavy" else cpu_time
-    step_count = SHARED_BLOCK_STEP_COUNT if runs[1:] else _CALL_STEP_COUNT
+    start_time = time.thread_time() if is_padded else cpu_time
+    # Lone runs that are costly also have small blocks, and return to Python after each.
+    is_costly = any(not run.statistic.pads_heavy_tiles for run in runs)
+    step_count = SHARED_BLOCK_STEP_COUNT if runs[1:] or is_costly else _CALL_STEP_COUNT
     blocks = _get_blocks(statistic.snapshot, tile_set, partition, morsel, step_count)
-    count = max(_CALL_STEP_COUNT // step_count // len(runs), 1)
+    count = 1 if is_costly else max(_CALL_STEP_COUNT // step_count // len(runs), 1)
     for piece in (blocks[first : first + count] for first in range(0, len(blocks), count)):
         if not (calls := [call for call in calls if not call[0].meter.is_exhausted()]):
             break
         table = np.array([fields for _, fields, _ in calls], np.int64)
         statistic.scan_blocks(_get_address(table), len(table), _get_address(piece), len(piece))
-        cpu_time = _divide_cpu_time([call[0] for call in calls], table[:, -1].tolist(), cpu_time)
-    if pads_heavy_tiles and morsel.region == "heavy":
+        # A run's share of a padded morsel must not show its real time.
+        if not is_padded:
+            cpu_time = _divide_cpu_time([x[0] for x in calls], table[:, -1].tolist(), cpu_time)
+    if is_padded:
         capacity = tile_set.get_heavy_capacity(partition.number)
         durations = [run.statistic.count_heavy_seconds(capacity) for run in runs]
         end_time = start_time + sum(durations) + HEAVY_OVERHEAD_SECONDS * any(capacity)
@@ -259,14 +263,17 @@ def _divide_cpu_time(runs: Sequence[BoundRun], weights: Sequence[float], cpu_tim
 
 
 def _scan_pairs(pairs: Iterable[tuple[BoundRun, Morsel]], pads_heavy_tiles: bool) -> None:
-    groups: dict[tuple[Snapshot, Partition, Morsel], list[BoundRun]] = {}
+    groups: dict[tuple[Snapshot, Partition, Morsel, bool], list[BoundRun]] = {}
     for run, morsel in pairs:
-        groups.setdefault((run.statistic.snapshot, run.partition, morsel), []).append(run)
+        is_padded = pads_heavy_tiles and morsel.region == "heavy" and run.statistic.pads_heavy_tiles
+        groups.setdefault((run.statistic.snapshot, run.partition, morsel, is_padded), []).append(
+            run
+        )
     sizes = (run.statistic.scratch_bytes for runs in groups.values() for run in runs)
     reserve_scratch(max(sizes, default=mmap.PAGESIZE))
-    for (_, _, morsel), runs in groups.items():
+    for (_, _, morsel, is_padded), runs in groups.items():
         if remaining := [run for run in runs if not run.meter.is_exhausted()]:
-            _scan_morsel(remaining, morsel, pads_heavy_tiles)
+            _scan_morsel(remaining, morsel, is_padded)
 
 
 def scan_morsels(

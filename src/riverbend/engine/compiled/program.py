@@ -1,8 +1,10 @@
 """Emits the LLVM IR of a plan: a kernel for light tiles, and one or two for heavy ones."""
 
 import functools
+import math
+import operator
 import time
-from collections.abc import Hashable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -38,8 +40,7 @@ from riverbend.query.plan import Plan
 from riverbend.storage.snapshot import Snapshot
 from riverbend.storage.tiles.tile_set import HEAVY_ROW_LIMIT, LANE_COUNT, LIGHT_ROW_LIMIT
 
-# A kernel with all lanes needs at most this much scratch memory. Otherwise it takes lower tiles,
-# or one patient at a time.
+# A kernel with all lanes needs at most this much scratch memory. Otherwise it has one lane.
 MAX_VECTOR_SCRATCH_BYTES = 128 << 20
 # The slowest core that the counted cycles have to hold for.
 CYCLE_SECONDS = 1 / 2.5e9
@@ -47,6 +48,14 @@ CYCLE_SECONDS = 1 / 2.5e9
 _CLASS_WIDTH = 1 / 8
 # Tiles up to HEAVY_ROW_LIMIT get their own kernel if the highest cost this much more per step.
 _MIDDLE_KERNEL_RATIO = 1.5
+# A run waits for about this many times what one patient adds to its scan.
+_MARGIN_FACTOR = 250
+# The heavy and the pooled steps that a typical worker scans for one run.
+_NOMINAL_STEP_COUNTS = 40_000, 40_000
+# Up to this time, those steps are padded in any case, which delays no other statistic's run.
+_MAX_UNCOMPARED_SECONDS = 1.0
+# The most cycles of a lane without a patient, beside those that its kernel counts for a patient.
+_EMPTY_LANE_CYCLES = 1000
 DRIVER_NAME = "scan_blocks"
 _POINTERS = ("arrays", "arguments", "totals", "scratch")
 _INTEGERS = ("min_step_count", "first_tile", "end_tile")
@@ -79,6 +88,7 @@ class Kernel(NamedTuple):
     variable_cycles: float
     # The most cycles that are spent on one lane separately.
     lane_cycles: float
+    read_cycles: float
 
     def read_values(self, totals: NDArray[np.int64]) -> NDArray[np.int64]:
         """Return the exact components, from the totals that the kernel has added to."""
@@ -96,20 +106,27 @@ class Kernel(NamedTuple):
         return self.count_tile_seconds() / self.max_step_count
 
     def count_patient_seconds(self) -> float:
-        """Return the most time that one patient adds to a scan of the light tiles.
+        """Return the most time that one patient adds to the tiles of the kernel.
 
-        She changes two tiles. One is at most as much higher as their class is wide, and its values
-        may go from the cheapest to the costliest. The other is new at worst. Only her own lane's
-        separate work is added, since the other patients at most change tiles.
+        With all lanes, that holds for light tiles, of which she changes two. One is at most as
+        much higher as their class is wide, and its values may go from the cheapest to the
+        costliest. The other is new at worst. The other patients' work on single lanes only moves.
+
+        With one lane, each patient takes a time of her own in any tile. By shifting others between
+        tiles, she can also add the reading of one tile.
         """
-        changed_cycles = _CLASS_WIDTH * self.fixed_cycles + self.variable_cycles
-        changed_seconds = changed_cycles * LANE_COUNT / self.lane_count * CYCLE_SECONDS
-        other_seconds = (LANE_COUNT - 1) * self.lane_cycles * CYCLE_SECONDS
-        return changed_seconds + self.count_tile_seconds() - other_seconds
+        cycles = self.fixed_cycles + self.variable_cycles + self.lane_cycles
+        if self.lane_count == 1:
+            return (cycles + self.read_cycles + LANE_COUNT * _EMPTY_LANE_CYCLES) * CYCLE_SECONDS
+        return (cycles + _CLASS_WIDTH * self.fixed_cycles + self.variable_cycles) * CYCLE_SECONDS
 
 
 class Program(NamedTuple):
-    """The kernels in ascending order of max_step_count. The last takes any tile."""
+    """The kernels in ascending order of max_step_count. The last takes any tile.
+
+    The heavy tiles are padded unless its lane_count is 1. Then it takes all of them, and its time
+    counts toward that of one patient.
+    """
 
     source: str
     kernels: Sequence[Kernel]
@@ -154,6 +171,7 @@ def _emit_kernel(
         function.fixed_cycles,
         function.variable_cycles,
         function.lane_cycles,
+        function.read_cycles,
     )
     return kernel, f"{header} {{\n{function.render_body()}\nret void\n}}"
 
@@ -194,6 +212,38 @@ def _emit_driver(declarations: dict[str, str]) -> str:
     return f"{header} #0 {{\n{function.render_body()}\nret void\n}}"
 
 
+def _count_heavy_seconds(middle: Kernel, top: Kernel) -> float:
+    durations = middle.count_step_seconds(), top.count_step_seconds()
+    return float(sum(map(operator.mul, _NOMINAL_STEP_COUNTS, durations)))
+
+
+def _choose_kernels(
+    emit_kernel: Callable[[int, int], Kernel | None], row_limit: int
+) -> list[Kernel]:
+    """emit_kernel takes a lane count and a step count. It fails if those need too much memory."""
+    light_limit, single = (
+        min(LIGHT_ROW_LIMIT, row_limit),
+        functools.partial(emit_kernel, 1, row_limit),
+    )
+    kernels = [light := emit_kernel(LANE_COUNT, light_limit)]
+    if light and light_limit < row_limit:
+        kernels.append(top := emit_kernel(LANE_COUNT, row_limit))
+        is_steep = (
+            top and top.count_step_seconds() > _MIDDLE_KERNEL_RATIO * light.count_step_seconds()
+        )
+        if is_steep and light_limit < HEAVY_ROW_LIMIT < row_limit:
+            kernels.insert(1, emit_kernel(LANE_COUNT, HEAVY_ROW_LIMIT))
+        seconds = _count_heavy_seconds(kernels[1] or top, top) if top else math.inf
+        if seconds > _MAX_UNCOMPARED_SECONDS and (kernel := single()):
+            is_faster = _MARGIN_FACTOR * kernel.count_patient_seconds() < seconds
+            kernels = [light, kernel] if is_faster else kernels
+    if not light:
+        kernels = [single()]
+    if not kernels[-1]:
+        raise UnsupportedPlanError(f"one patient may need over {MAX_PATIENT_BYTES} bytes")
+    return [kernel for kernel in kernels if kernel]
+
+
 def emit_program(
     plan: Plan,
     domains: Mapping[str, ParameterDomain],
@@ -205,40 +255,23 @@ def emit_program(
     Of snapshot, it reads only the schema, the importer's version, the widths of the codes, and
     the power of 2 above each dictionary's size.
     """
-    if plan.duckdb_reason:
-        raise UnsupportedPlanError("DuckDB executes the plan")
     tables = snapshot.schema.list_tables()
     scans = list_scans(*(item.input for item in plan.aggregations))
     row_limit = max(tables[scan.table_index].get_patient_row_limit() for scan in scans)
-    kernels, sources, declarations = list[Kernel](), [], dict[str, str]()
+    sources, declarations = dict[str, str](), dict[str, str]()
 
-    def add_kernel(*shapes: tuple[int, int]) -> None:
-        """Add the first of shapes, each a lane count and a step count, that fits in memory."""
-        for lane_count, step_count in shapes:
-            max_bytes = MAX_VECTOR_SCRATCH_BYTES if lane_count > 1 else MAX_PATIENT_BYTES
-            function = Function(instruction_set, lane_count, max_bytes)
-            try:
-                kernel, source = _emit_kernel(plan, snapshot, function, step_count)
-            except ScratchLimitError:
-                continue
-            kernels.append(kernel)
-            sources.append(source)
-            declarations.update(function.declarations)
-            return
+    def emit_kernel(lane_count: int, step_count: int) -> Kernel | None:
+        max_bytes = MAX_VECTOR_SCRATCH_BYTES if lane_count > 1 else MAX_PATIENT_BYTES
+        function = Function(instruction_set, lane_count, max_bytes)
+        function.declarations = declarations
+        try:
+            kernel, source = _emit_kernel(plan, snapshot, function, step_count)
+        except ScratchLimitError:
+            return None
+        sources[kernel.name] = source
+        return kernel
 
     with declare_plan(plan, domains):
-        light_limit = min(LIGHT_ROW_LIMIT, row_limit)
-        add_kernel(*((LANE_COUNT, -(-light_limit // divisor)) for divisor in (1, 4, 16, 64)))
-        if not kernels or kernels[0].max_step_count < light_limit:
-            add_kernel((1, light_limit))
-        if kernels and light_limit < row_limit:
-            add_kernel((LANE_COUNT, row_limit), (1, row_limit))
-        if not kernels or kernels[-1].max_step_count < row_limit:
-            raise UnsupportedPlanError(f"one patient may need over {MAX_PATIENT_BYTES} bytes")
-        if light_limit < HEAVY_ROW_LIMIT < row_limit:
-            light_seconds, top_seconds = (kernel.count_step_seconds() for kernel in kernels[-2:])
-            if top_seconds > _MIDDLE_KERNEL_RATIO * light_seconds:
-                add_kernel((LANE_COUNT, HEAVY_ROW_LIMIT), (1, HEAVY_ROW_LIMIT))
-    kernels.sort(key=lambda kernel: kernel.max_step_count)
-    sources.append(_emit_driver(declarations))
-    return Program("\n".join([*sources, *declarations.values(), _MODULE_SUFFIX]), kernels)
+        kernels = _choose_kernels(emit_kernel, row_limit)
+    parts = [*(sources[kernel.name] for kernel in kernels), _emit_driver(declarations)]
+    return Program("\n".join([*parts, *declarations.values(), _MODULE_SUFFIX]), kernels)

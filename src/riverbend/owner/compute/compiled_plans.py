@@ -17,8 +17,6 @@ from riverbend.owner.compute import tasks
 from riverbend.owner.compute.plan_cache import MAX_PLAN_COUNT, PlannedStatistic
 from riverbend.storage.snapshot import Snapshot
 from riverbend.storage.tiles.groups import list_chunk_groups, select_tile_groups
-from riverbend.storage.tiles.heavy_region import compute_capacity
-from riverbend.storage.tiles.tile_set import HeavyCapacity
 from riverbend.system.caches import LruCache
 
 _logger = logging.getLogger(__name__)
@@ -27,10 +25,6 @@ COMPILER_TIMEOUT_SECONDS = 6.0
 # After a timeout, a worker only loads stored object code for this long. Otherwise a compiler that
 # always hangs would block it once for each statistic.
 _PAUSE_SECONDS = 600.0
-# In a backlog, a run's padding is about this many times what one patient adds to its scan.
-_PADDING_FACTOR = 400
-# A plan whose smallest pool takes at most this long is always compiled.
-_MIN_POOL_SECONDS = 0.5
 
 
 class CompiledPlan(NamedTuple):
@@ -79,13 +73,6 @@ class CompiledPlans:
                 self._pause_end_time = time.monotonic() + _PAUSE_SECONDS
             # The compiler reads no row and no text, so its messages depend on no patient.
             _logger.error("a plan could not be compiled", extra={"error": repr(error)[:500]})
-            return None
-        # The counts of a join that lists pairs ignore MAX_ENUMERATED_PAIRS, and give minutes.
-        capacity = compute_capacity(0, compiled.kernels[-1].max_step_count, 1, b"")
-        pool_seconds = compiled.count_heavy_seconds(HeavyCapacity(0, capacity))
-        if pool_seconds > max(
-            _PADDING_FACTOR * statistic.limits.patient_seconds, _MIN_POOL_SECONDS
-        ):
             return None
         groups = select_tile_groups(snapshot.schema, compiled.columns, compiled.layouts)
         min_bytes = compute_min_memory_bytes(compiled.scratch_bytes)

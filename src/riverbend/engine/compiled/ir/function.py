@@ -57,6 +57,8 @@ class Function:
         self.fixed_cycles = self.variable_cycles = 0.0
         # The cycles that are spent on each lane separately, for one lane.
         self.lane_cycles = 0.0
+        # The part of the fixed and the variable cycles that reads main memory.
+        self.read_cycles = 0.0
         self.is_discarding = False
         # The offset and the size of each scratch array.
         self.scratch_arrays: list[tuple[int, int]] = []
@@ -219,8 +221,10 @@ def get_bit_count(element: Element) -> int:
 
 
 def count_registers(element: Element) -> float:
-    """Return the number of machine registers that hold one vector."""
+    """Return the number of machine registers that hold one vector. A scalar counts as half."""
     function = get_function()
+    if function.lane_count == 1:
+        return SCALAR_CYCLES / OPERATION_CYCLES
     bit_count = 8 if element == "i1" else get_bit_count(element)
     return max(function.lane_count * bit_count / _REGISTER_BITS[function.instruction_set], 1)
 

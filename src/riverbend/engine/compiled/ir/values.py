@@ -213,6 +213,12 @@ def reduce_maximum(value: Value) -> Scalar:
     return widen_scalar(call_intrinsic(name, value.element, 12, argument), value.element)
 
 
+def read_only_lane(value: Value) -> Scalar:
+    """Return an unsigned integer, in a function with one lane."""
+    text = f"extractelement {format_type(value.element)} {value.operand}, i32 0"
+    return widen_scalar(emit(text, 0), value.element)
+
+
 def apply_bits(operation: str, left: Value, right: Operand, high: int) -> Value:
     """Return a bitwise or wrapping operation on integers, whose result is from 0 to high."""
     element = choose_element(0, high)

@@ -110,7 +110,7 @@ class AggregationCompiler:
     def _create_compiler(self, admitted: Mask) -> RelationCompiler:
         limits = self._aggregation.max_row_product
         joins = (inputs for inputs, _ in self._aggregation.resolve_row_limits() if inputs[1:])
-        pair_limits = {id(inputs[0]): limits for inputs in joins}
+        pair_limits = {(id(inputs[0]), id(inputs[1])): limits for inputs in joins}
         return RelationCompiler(partial(self._reader.scan_rows, admitted), pair_limits)
 
     def _admit_patients(self, max_step_count: int) -> Mask:

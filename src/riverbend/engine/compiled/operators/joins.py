@@ -4,7 +4,8 @@ from collections.abc import Sequence
 from dataclasses import replace
 from functools import partial
 
-from riverbend.engine.compiled.ir.control import ZERO, Scalar
+from riverbend.engine.compiled.ir.control import ZERO, Scalar, scale_frequency
+from riverbend.engine.compiled.ir.function import get_function
 from riverbend.engine.compiled.ir.masks import FALSE, Mask
 from riverbend.engine.compiled.ir.memory import IndexArray, MaskRegister
 from riverbend.engine.compiled.ir.values import Value, to_boolean
@@ -36,6 +37,7 @@ from riverbend.engine.compiled.scalars.expressions import (
 )
 from riverbend.model.expressions import BOOLEAN, Column, Expression
 from riverbend.model.relations import Aggregate, Join
+from riverbend.query.limits import MAX_PATIENT_RELATION_ROWS
 
 _IS_MATCHED = Column("#is matched", BOOLEAN)
 
@@ -87,15 +89,20 @@ def _enumerate_matches(
     candidates: Candidates,
     conditions: Sequence[Expression],
     aggregates: Sequence[Aggregate],
+    pair_share: float,
 ) -> Rows:
-    return compute_columns(
-        left,
-        lambda row: compute_aggregates(_pair_rows(row, candidates(row), conditions), aggregates),
-    )
+    def aggregate_pairs(row: Row) -> dict[Expression, Value]:
+        with scale_frequency(pair_share, is_fixed=True):
+            return compute_aggregates(_pair_rows(row, candidates(row), conditions), aggregates)
+
+    return compute_columns(left, aggregate_pairs)
 
 
 def _aggregate_matches(
-    sides: JoinSides, conditions: Sequence[Expression], aggregates: Sequence[Aggregate]
+    sides: JoinSides,
+    conditions: Sequence[Expression],
+    aggregates: Sequence[Aggregate],
+    pair_share: float,
 ) -> Rows:
     """Return the left rows with aggregates, if both sides have many rows."""
     left_conditions, right_conditions, links = sides.split_conditions(conditions)
@@ -112,7 +119,9 @@ def _aggregate_matches(
     if not others:
         return rows
     right, remaining = compact_rows(right), [item for item in aggregates if item.output in others]
-    return _enumerate_matches(rows, lambda _: right, [*left_conditions, *links], remaining)
+    return _enumerate_matches(
+        rows, lambda _: right, [*left_conditions, *links], remaining, pair_share
+    )
 
 
 def _list_inputs(aggregate: Aggregate) -> list[Expression | None]:
@@ -126,6 +135,7 @@ def _list_pairs(
     candidates: Candidates,
     conditions: Sequence[Expression],
     max_step_count: int,
+    pair_share: float,
 ) -> Rows:
     """Return the pairs of steps that have a match, and for a left join the unmatched rows."""
     writer = RowWriter(max_step_count)
@@ -138,7 +148,8 @@ def _list_pairs(
         right_steps.store_index(step, right_step)
 
     with left.iterate_rows() as (left_step, row):
-        with _pair_rows(row, candidates(row), conditions).iterate_rows() as (right_step, pair):
+        pairs = _pair_rows(row, candidates(row), conditions)
+        with scale_frequency(pair_share, is_fixed=True), pairs.iterate_rows() as (right_step, pair):
             has_match = MaskRegister()
             has_match.set_lanes(pair.mask)
             append_pair(pair.mask, pair.mask, left_step, right_step)
@@ -175,6 +186,8 @@ def join_rows(
         right = compact_rows(right)
     find = candidates or (lambda _: right)
     matches = left.probe_row(find)
+    # The share of all pairs of steps that one patient can have.
+    pair_share = min(max_pair_count / (left.max_step_count * matches.max_step_count), 1)
     if matches.is_single and node.kind != "aggregate":
         rows = left.map_rows(partial(_match_single_row, node, find, conditions))
         rows = rows.select_rows(lambda row: row.mask) if node.kind == "inner" else rows
@@ -183,14 +196,16 @@ def join_rows(
         rows = replace(_pair_rows(row, find(row), conditions), is_dense=False)
     elif is_expanding:
         count = left.max_step_count * (matches.max_step_count + (node.kind == "left"))
-        count = int(min(count, max_pair_count + left.max_step_count))
-        rows = _list_pairs(node, compact_rows(left), find, conditions, count)
+        if get_function().lane_count == 1:
+            max_count = min(max_pair_count, MAX_PATIENT_RELATION_ROWS)
+            count = int(min(count, max_count + left.max_step_count))
+        rows = _list_pairs(node, compact_rows(left), find, conditions, count, pair_share)
     else:
         aggregates = aggregates if node.kind == "aggregate" else [EXISTENCE]
         if candidates or left.is_single or matches.is_single:
-            rows = _enumerate_matches(left, find, conditions, aggregates)
+            rows = _enumerate_matches(left, find, conditions, aggregates, 1)
         else:
-            rows = _aggregate_matches(sides, conditions, aggregates)
+            rows = _aggregate_matches(sides, conditions, aggregates, pair_share)
     return rows if is_expanding or node.kind == "aggregate" else _apply_match(node, rows)
 
 

@@ -43,7 +43,6 @@ from riverbend.model.relations import (
     get_columns,
 )
 from riverbend.query.builders import ONE, split_connective
-from riverbend.query.limits import MAX_PATIENT_RELATION_ROWS
 from riverbend.query.rewriting import list_expressions
 
 _FIRST_ROW_OPERATORS: tuple[Operator, ...] = ("equal", "less_equal")
@@ -59,11 +58,11 @@ def _select_columns(relation: Relation, *nodes: Expression | None) -> list[Expre
 class RelationCompiler:
     """scan_rows returns the rows of a Scan in the current tile.
 
-    pair_limits has the row limit of some joins, by the id of their left input.
+    pair_limits has the row limit of some joins, by the ids of their inputs.
     """
 
     scan_rows: Callable[[Scan], Rows]
-    pair_limits: Mapping[int, int]
+    pair_limits: Mapping[tuple[int, int], int]
     pair_bound: PairBound | None = None
 
     def lower_relation(self, node: Relation, needed: Needed) -> Rows:
@@ -199,7 +198,7 @@ class RelationCompiler:
         # With one lane, each step of the pairs is a row, which the plan has limited.
         max_pair_count = math.inf
         if get_function().lane_count == 1:
-            max_pair_count = self.pair_limits.get(id(node.left), MAX_PATIENT_RELATION_ROWS)
+            max_pair_count = self.pair_limits.get((id(node.left), id(node.right)), math.inf)
         return join_rows(node, sides, conditions, aggregates, candidates, max_pair_count)
 
     def _lower_union(self, node: UnionAll, needed: Needed) -> Rows:

@@ -1,11 +1,20 @@
 """Reads the stored columns of one tile. storage/tiles/tile_set.py describes the arrays."""
 
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
 
-from riverbend.engine.compiled.ir.control import ZERO, Scalar, compute_address, load_scalar
+from riverbend.engine.compiled.ir.control import (
+    ONE,
+    ZERO,
+    Counter,
+    Scalar,
+    compute_address,
+    load_scalar,
+    loop_over,
+    scale_frequency,
+)
 from riverbend.engine.compiled.ir.derived import Dictionary, derive_stored_texts
 from riverbend.engine.compiled.ir.function import (
     Anchor,
@@ -50,6 +59,7 @@ _PREFETCH_BYTES, _CACHE_LINE_BYTES = 2048, 64
 _BYTES_PER_CYCLE = 4
 # All columns of a tile up to this high stay in the second-level cache.
 _MAX_CACHED_STEP_COUNT = 512
+_CACHED_LOAD_CYCLES = 2
 # All smaller dictionaries share one class of sizes.
 _MIN_DICTIONARY_BITS = 11
 _ELEMENTS: dict[int, Element] = {8: "i8", 16: "i16", 32: "i32", 64: "i64"}
@@ -85,6 +95,16 @@ def _bound_value_count(stored: StoredColumn, is_text: bool) -> int:
     if is_text:
         bit_count = min(bit_count, max(stored.value_count.bit_length(), _MIN_DICTIONARY_BITS))
     return (1 << min(bit_count, 31)) - 1
+
+
+def _count_own_steps(count: Scalar, max_count: int, read_row: Callable[[Scalar], Row]) -> Scalar:
+    """Return the rows of the only lane, by bisection. No other patient then affects her time."""
+    own_count = Counter()
+    with loop_over(count.compute_bit_length(), max_count.bit_length(), is_reversed=True) as level:
+        candidate = own_count.read_count() + (ONE << level)
+        has_row = (candidate < count + 1) & read_row(candidate - 1).mask.test_any()
+        own_count.write_count(has_row.choose(candidate, own_count.read_count()))
+    return own_count.read_count()
 
 
 class TileReader:
@@ -140,12 +160,15 @@ class TileReader:
         if max_count == 1:
             row = read_row(ZERO)
             return create_single_rows(row.select_lanes(broadcast_scalar(count, 0, 1) > 0))
-        step_count = replace(count.limit(max_count), is_fixed=True)
-        return Rows(step_count, max_count, read_row, is_dense=True)
+        step_count = count.limit(max_count)
+        if get_function().lane_count == 1:
+            step_count = _count_own_steps(step_count, max_count, read_row)
+        return Rows(replace(step_count, is_fixed=True), max_count, read_row, is_dense=True)
 
     def _start_stream(self, table: str, step: Scalar, max_step_count: int) -> None:
         function = get_function()
         is_whole = function.frequency == max_step_count and not function.depends_on_values
+        is_whole &= function.lane_count > 1
         if is_whole and max_step_count <= _MAX_CACHED_STEP_COUNT and table not in self._streams:
             self._streams[table] = Anchor(), step
 
@@ -153,7 +176,8 @@ class TileReader:
         """Have the table's first loop prefetch array, so that no loop that skips steps waits."""
 
         def prefetch_lines(step: Scalar) -> None:
-            add_cycles(array.step_bytes / _BYTES_PER_CYCLE)
+            add_cycles(cycles := array.step_bytes / _BYTES_PER_CYCLE)
+            get_function().read_cycles += cycles * get_function().frequency
             address = compute_address(pass_array(array), step, array.step_bytes)
             # The processor's own prefetcher suffices for bitmaps.
             is_wide = array.step_bytes > LANE_COUNT // 8 and get_function().lane_count > 1
@@ -165,7 +189,11 @@ class TileReader:
         if stream := self._streams.get(array.table):
             stream[0].emit_here((self, array), partial(prefetch_lines, stream[1]))
         else:
-            prefetch_lines(step)
+            # A nested loop reads each step from main memory once.
+            frequency = max(get_function().frequency, self._max_step_count)
+            with scale_frequency(self._max_step_count / frequency, is_fixed=True):
+                prefetch_lines(step)
+            add_cycles(_CACHED_LOAD_CYCLES * (frequency > self._max_step_count))
 
     def _load_plane(self, table: str, column: str, name: str, step: Scalar) -> Mask:
         array = StoredArray(table, column, name, LANE_COUNT // 8)

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from riverbend.engine.compiled.ir.control import (
+    ZERO,
     Counter,
     Scalar,
     branch_if,
@@ -12,9 +13,11 @@ from riverbend.engine.compiled.ir.control import (
     open_preheader,
     scale_frequency,
 )
+from riverbend.engine.compiled.ir.function import add_cycles, discard_lines, get_function
 from riverbend.engine.compiled.ir.masks import TRUE, Mask, unite_masks
 from riverbend.engine.compiled.ir.memory import (
     Group,
+    IndexArray,
     MaskRegister,
     Register,
     ValueArray,
@@ -26,6 +29,7 @@ from riverbend.engine.compiled.ir.values import (
     broadcast_scalar,
     compute_maximum,
     compute_minimum,
+    read_only_lane,
     reduce_maximum,
     select_value,
     to_value,
@@ -38,6 +42,8 @@ from riverbend.model.relations import SortKey
 # If no lane has more records, insertion is faster. It keeps one operand in registers, and passes
 # only that many records. From the second step count on, it never costs more than a network can.
 _MAX_INSERTION_STEP_COUNT, _MIN_COSTLIER_STEP_COUNT = 16, 128
+# Of a radix sort: the width of a digit, and the wait for the previous record with an equal one.
+_DIGIT_BITS, _DIGIT_CYCLES = 8, 4
 
 
 class WordArrays:
@@ -82,7 +88,8 @@ class WordArrays:
             self._sort_by_insertion(length, count)
         if has_network:
             with branch_if(is_short ^ 1):
-                self._sort_by_merge_exchange(length)
+                has_lanes = get_function().lane_count > 1
+                (self._sort_by_merge_exchange if has_lanes else self._sort_by_digits)(length)
 
     def _sort_by_insertion(self, length: Scalar, count: Scalar) -> None:
         with loop_over(length, self._max_step_count) as last:
@@ -100,6 +107,42 @@ class WordArrays:
                 for register, word in zip(carried, greater, strict=True):
                     register.write_value(word)
             self.store_words(last, [register.read_value() for register in carried])
+
+    def _sort_by_digits(self, length: Scalar) -> None:
+        """A radix sort of the only lane, from the last digit of the last word of the key."""
+        other = WordArrays(len(self._arrays), self._key_word_count, self._max_step_count)
+        for index in reversed(range(self._key_word_count)):
+            with discard_lines():
+                bit_count = self.load_word(ZERO, index).high.bit_length()
+            count = -(-bit_count // (2 * _DIGIT_BITS))
+            with loop_over(Scalar(str(count)), count) as pair:
+                self._distribute_records(other, length, index, pair * (2 * _DIGIT_BITS))
+                other._distribute_records(self, length, index, (pair * 2 + 1) * _DIGIT_BITS)
+
+    def _distribute_records(
+        self, target: "WordArrays", length: Scalar, word_index: int, shift: Scalar
+    ) -> None:
+        """Copy the records to target, in a stable order of one digit."""
+        digit_count, total = 1 << _DIGIT_BITS, Counter()
+        digits, positions = Scalar(str(digit_count)), IndexArray(digit_count)
+
+        def take_position(word: Value) -> Scalar:
+            digit = (read_only_lane(word) >> shift) & digit_count - 1
+            positions.store_index(digit, (position := positions.load_index(digit)) + 1)
+            add_cycles(_DIGIT_CYCLES)
+            return position
+
+        with loop_over(digits, digit_count) as digit:
+            positions.store_index(digit, ZERO)
+        with loop_over(length, self._max_step_count) as step:
+            take_position(self.load_word(step, word_index))
+        with loop_over(digits, digit_count) as digit:
+            count = positions.load_index(digit)
+            positions.store_index(digit, total.read_count())
+            total.write_count(total.read_count() + count)
+        with loop_over(length, self._max_step_count) as step:
+            words = self.load_words(step)
+            target.store_words(take_position(words[word_index]), words)
 
     def _sort_by_merge_exchange(self, length: Scalar) -> None:
         """Batcher's algorithm, which is Knuth's 5.2.2M."""
