@@ -1,95 +1,29 @@
-"""Compiles and loads the kernels of a plan. passes.py executes them."""
+"""Compiles a plan, and executes its runs alone. passes.py lets several statistics share a pass."""
 
-import ctypes
-import mmap
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from riverbend.engine.compiled.indexes import derive_partition
-from riverbend.engine.compiled.ir.derived import Derived, Resolver
 from riverbend.engine.compiled.ir.function import InstructionSet
+from riverbend.engine.compiled.loaded_program import LoadedProgram
 from riverbend.engine.compiled.object_files import (
     DEFAULT_TIMEOUT_SECONDS,
     compile_in_child,
     load_object_code,
 )
-from riverbend.engine.compiled.operators.scans import StoredArray
 from riverbend.engine.compiled.passes import BoundBatch, scan_batches
-from riverbend.engine.compiled.program import DRIVER_NAME, Kernel, Program, emit_program
-from riverbend.engine.compiled.toolchain import LoadedCode, list_instruction_sets
+from riverbend.engine.compiled.program import emit_program
+from riverbend.engine.compiled.toolchain import list_instruction_sets
 from riverbend.model.statistic import ParameterDomain
 from riverbend.query.plan import Plan
 from riverbend.query.render.expression_sql import Parameters
 from riverbend.storage.snapshot import Snapshot
-from riverbend.storage.tiles.tile_set import LANE_COUNT, HeavyCapacity
-
-# These were fitted to synthetic visits; see journal/compiled-scans.md. A run on an index takes the
-# first share of the time, and code that values can skip takes the second share of its count.
-_INDEX_SHARE, _VARIABLE_SHARE, _STEP_SECONDS, _CYCLE_SECONDS = 0.27, 0.26, 3.4e-9, 7.3e-11
-_SEGMENT_STEP_COUNT, _POOL_STEP_COUNT = 1 << 18, 40_000
-_DriverType = ctypes.CFUNCTYPE(None, *[ctypes.c_int64] * 4)
 
 
-class CompiledStatistic:
-    """A plan's loaded kernels, for any parameters on one snapshot."""
-
-    def __init__(
-        self, plan: Plan, snapshot: Snapshot, program: Program, object_code: bytes
-    ) -> None:
-        self.plan, self.snapshot, self.kernels = plan, snapshot, program.kernels
-        self._code = LoadedCode(object_code)
-        self.addresses = [self._code.get_address(kernel.name) for kernel in self.kernels]
-        self.scan_blocks = _DriverType(self._code.get_address(DRIVER_NAME))
-        # The columns that the kernels read, by table, and the layouts in which a run may read them.
-        self.columns = _list_read_columns(self.kernels)
-        self.partition, self.layouts = derive_partition(plan, snapshot.schema)
-        arguments = (item for kernel in self.kernels for item in kernel.arguments)
-        self._inputs = list(dict.fromkeys([self.partition, *arguments]))
-        # The results of the inputs that read no parameter, once a run has computed them.
-        self._constants: dict[Derived[Any], Any] = {}
-        self.scratch_bytes = max(mmap.PAGESIZE, *(kernel.scratch_bytes for kernel in self.kernels))
-        self.pads_heavy_tiles = self.kernels[-1].lane_count > 1
-        # The most time for each step of a HeavyCapacity. Sorts cost most in the highest tiles, and
-        # the work for each patient in the lowest, which are like light ones.
-        step_seconds = [x.count_step_seconds() * self.pads_heavy_tiles for x in self.kernels]
-        self.heavy_step_seconds = max(step_seconds[:2]), max(step_seconds)
-
-    def count_scan_seconds(self) -> float:
-        """Return the most time that one patient adds to one run's padded scan of any morsels."""
-        kernels = self.kernels[:1] if self.pads_heavy_tiles else self.kernels
-        return max(kernel.count_patient_seconds() for kernel in kernels)
-
-    def count_heavy_seconds(self, capacity: HeavyCapacity) -> float:
-        """Return the most time of one run's scan of heavy tiles that fit capacity."""
-        step_seconds, pooled_step_seconds = self.heavy_step_seconds
-        return capacity.step_count * step_seconds + capacity.pooled_step_count * pooled_step_seconds
-
-    def estimate_segment_seconds(self, parameters: Parameters) -> float:
-        """Return a guess of one run's CPU time on a full segment. It reads nothing private."""
-        partition = Resolver({}).resolve_inputs([self.partition], parameters)[self.partition]
-        share, kernel = _INDEX_SHARE if partition.layout.index_column else 1, self.kernels[0]
-        cycles = kernel.fixed_cycles + _VARIABLE_SHARE * kernel.variable_cycles
-        cycles *= LANE_COUNT / kernel.lane_count / kernel.max_step_count
-        light_seconds = _SEGMENT_STEP_COUNT * (_STEP_SECONDS + cycles * _CYCLE_SECONDS)
-        pool_step_count = _POOL_STEP_COUNT // max(len(self.snapshot.segments), 1)
-        capacity = HeavyCapacity(int(share * _SEGMENT_STEP_COUNT / 16), pool_step_count)
-        return share * light_seconds + self.count_heavy_seconds(capacity)
-
-    def resolve_inputs(self, resolver: Resolver, parameters: Parameters) -> dict[Derived[Any], Any]:
-        """Return the partition and the kernels' arguments for a run."""
-        results = resolver.resolve_inputs(self._inputs, parameters)
-        self._constants |= {x: value for x, value in results.items() if not x.parameter_names}
-        self._inputs = [item for item in self._inputs if item.parameter_names]
-        return results | self._constants
-
-    def list_kernel_indexes(self, region: str) -> range:
-        """Return the indexes of the kernels that share the tiles of a region."""
-        count = len(self.kernels)
-        return range(min(count - 1, 1), count) if region == "heavy" else range(1)
+class CompiledStatistic(LoadedProgram):
+    """A plan, for any parameters on one snapshot."""
 
     def execute(self, parameters: Parameters) -> NDArray[np.int64]:
         """Return the exact components over all patients."""
@@ -109,14 +43,6 @@ class CompiledStatistic:
         bound = BoundBatch(self, batch, part_index, part_count)
         scan_batches([bound], pads_heavy_tiles)
         return bound.read_values()
-
-
-def _list_read_columns(kernels: Sequence[Kernel]) -> dict[str, set[str]]:
-    columns: dict[str, set[str]] = {}
-    for key in (key for kernel in kernels for key in kernel.arrays):
-        if isinstance(key, StoredArray):
-            columns.setdefault(key.table, set()).update([key.column] if key.column else [])
-    return columns
 
 
 def compile_plan(

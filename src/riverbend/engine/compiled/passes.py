@@ -11,13 +11,14 @@ import time
 import weakref
 from collections.abc import Hashable, Iterable, Sequence
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from riverbend.engine.compiled.indexes import Partition
 from riverbend.engine.compiled.ir.derived import Resolver
+from riverbend.engine.compiled.loaded_program import LoadedProgram
 from riverbend.engine.compiled.morsels import Morsel, list_blocks, list_morsels
 from riverbend.engine.compiled.operators.scans import NullCode, StepCount, StoredArray
 from riverbend.engine.compiled.program import MAX_VECTOR_SCRATCH_BYTES, Kernel
@@ -26,9 +27,6 @@ from riverbend.storage.format import SnapshotError
 from riverbend.storage.snapshot import Snapshot
 from riverbend.storage.tiles.tile_set import SEEDS_NAME, TileSet
 from riverbend.system.caches import LruCache
-
-if TYPE_CHECKING:
-    from riverbend.engine.compiled.executor import CompiledStatistic
 
 # A block has about this many steps, which stay in the second-level cache.
 SHARED_BLOCK_STEP_COUNT = 512
@@ -116,7 +114,7 @@ class BoundRun:
     """One run's arguments, and its totals over the morsels that have been scanned."""
 
     def __init__(
-        self, statistic: "CompiledStatistic", parameters: Parameters, meter: ScanMeter | None = None
+        self, statistic: LoadedProgram, parameters: Parameters, meter: ScanMeter | None = None
     ) -> None:
         self.statistic, self.meter = statistic, meter or ScanMeter()
         resolver = _get_caches(statistic.snapshot).resolver
@@ -148,7 +146,7 @@ class BoundBatch:
 
     def __init__(
         self,
-        statistic: "CompiledStatistic",
+        statistic: LoadedProgram,
         batch: Sequence[Parameters],
         part_index: int = 0,
         part_count: int = 1,
