@@ -69,3 +69,50 @@ The interval follows the measured report, so that a near and idle hub gets almos
 - **CPU time:** the number of exchanges, each of which takes about 0.5 ms of the leader. A pull and a report could be one call, and a follower's worker could get its job with the log's message.
 - **A deep backlog:** the debit queue ranks all waiting holds for each batch. With 2,000 runs behind the window, a profile showed over twice the time for that as for applying their holds on one replica.
 - **Bytes:** of the 6.4 kB, the envelope and its plaintext are 1.5 kB each. A third of the former total needs closed runs to keep only compressed values, and an envelope to be sealed again for a hub that has lost it. That changes what the release rule sends.
+
+## With scan rounds and early debits
+
+Everything here ran on real processes, on 32 cores with load averages of 15 to 135. Each hospital had 100 rows and answered a count at epsilon 0.003. Figures are CPU ms per partial.
+**The target of 2.4 ms is missed, and by its own method nothing has been gained.** That method has 12 hospitals and 500 runs in 1 s on five cores. Its three bursts took 5.4, 4.7 and 6.7 ms in 0.5, and then 6.3, 6.3 and 7.4 ms now.
+The versions ran once each, one after the other. Followers rose from 1.0 to 1.5 ms and workers from 0.7 to 1.1, probably through the messages of rounds. Five cores stretch that burst to about 7 s, so each hospital sees only 70 runs a second.
+
+The cost depends far more on the rate than on any change:
+
+| Load on one hospital | Leader | Both followers |
+|---|--:|--:|
+| 100 runs a second, 30 ms from the hub | 6.3 to 6.9 | 4.0 to 4.6 |
+| 200 a second | 4.2 to 5.2 | 1.8 to 3.2 |
+| 400 a second | 2.4 to 2.9 | 1.6 to 1.8 |
+| 1,000 runs in 0.5 s | 1.1 to 1.2 | 0.7 to 0.9 |
+| A backlog of 1,800 after a pause, near the hub | 0.67 | 0.46 |
+
+The first four rows include tracing and the delay's relay, inside the leader. So on this machine a leader fills most of a core from 100 runs a second on, and its batches grow with the load.
+The last row, from one start, allows about 1,500 partials a second, where Tenfold needs 2,000. Its worker took a further 0.51 ms.
+
+At 100 runs a second a partial causes about 1,750 Python calls in the leader, and the interpreter takes 64% of the time. No function takes over 2%. The reports' modules and the scheduler's are the largest groups.
+
+### What was tried
+
+Up to four hospitals of one cluster each ran one variant, and answered the same runs at the same time. Times are medians, from a run's admission to its verdict.
+
+| Variant | Leader's CPU time | Wait | Kept |
+|---|---|---|---|
+| No early debits, at 400 runs a second | 6 to 15% less | 6 to 29 ms less | No |
+| The same at 100 to 200 a second | 6 to 17% less | At least 13 ms more | No |
+| No early debit beyond 128 open runs, for 1,000 runs in 0.5 s | 1 to 12% less | Longer in three bursts of four | No |
+| Without early debits, pulls 15 ms apart in place of 5 | 21 to 34% less | 11 to 28 ms more | No |
+| Commits 20 ms apart in place of 10 | 3 to 15% less | From 7 ms less to 13 more, and 94 more in the largest burst | No |
+| Reports 5 or 10 ms apart | Within 9%, in both directions | Within the noise | No |
+| No spacing for holds with a partial | Within the noise | Within the noise | No |
+| Early debits in at most half of the window, in simulated time | | 12 to 27 ms more | No |
+| A lazy fair queue | See below | | **Yes** |
+
+In simulated time, with 400 runs in 1 s, early debits save 37 to 48 ms, also when scans of 150 ms fill the window with them. On separate machines leaders were under half busy, so the wait counts for more than their CPU time.
+
+The fair queue ranked every waiting hold for each batch. It now keeps a sorted backlog for each researcher and window, and merges them only as far as the batch goes.
+With batches of 100, choosing a hold took 13 to 16, 18 to 27 and 63 to 93 µs behind 500, 2,000 and 8,000 others. It now takes 13 to 22 µs behind each. That is about 1% of a leader at 2,000.
+
+### Bytes
+
+A partial still takes 6.4 kB, for a target of 4.7. Keeping the envelope's symmetric key in place of the plaintext would save 1.5 kB, also in the log.
+But the library's HPKE does not give out that key, and writing the key schedule by hand is not worth a quarter of a hospital's state.

@@ -69,5 +69,7 @@ Most of the gap is the new session's calls in series: its opening, the exchange 
 Between runs a handover costs nothing, and still removes a slow leader before the next burst. So the old rule now holds only for a quiet group. One with runs, or with an entry in the last 0.5 s,
 also needs a ratio of the means of 2.4, and a contest of 3 s. Medians vary too much for that margin: syncs differ by 50%. Whether a hospital has runs follows from padded times, so the hub learns nothing from the choice.
 
+A contest takes a tenth of a core on each voter. So one that has lasted 5 s, and only awaits a quiet moment, goes on at the screening's interval.
+
 All 80 simulated leaders that are three times slower still hand over within 5 s, under writes. In a model with bursts of 4 s every 10 s, and a leader that loses time in 6 rounds of 10 and is twice as slow on average,
 6 of 30 handovers fell in a burst before, and none after. **The number of handovers stayed 30.** The model is a guess at those machines, where the rule has not been measured.

@@ -63,7 +63,11 @@ def test_a_leader_that_is_twice_as_slow_hands_over_only_between_runs(has_writes)
     leader = scenario.replicas[0]
     leader.node.core.speeds.has_work = lambda: not has_writes
     slow_down(leader, "processor", 2.2)
-    scenario.run_for(50)
+    draw_seconds = leader.draw_work_seconds = mock.Mock(wraps=leader.draw_work_seconds)
+    scenario.run_for(20)
+    # A contest measures ten times a second, but not while it only awaits the end of the work.
+    assert draw_seconds.call_count < 100
+    scenario.run_for(30)
     assert not count_transfers(scenario)
     leader.node.core.speeds.has_work = lambda: False
     scenario.workload.is_running = False

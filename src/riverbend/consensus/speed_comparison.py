@@ -80,6 +80,10 @@ class _Contest:
         is_worthwhile = not is_busy or leader_seconds >= _BUSY_FACTOR * follower_seconds
         return is_worthwhile and self.has_won_round and self.score >= _TRANSFER_SCORE
 
+    def is_postponed(self, now: float) -> bool:
+        """Tell whether only the group's work has kept the contest open, for a further while."""
+        return self.is_decided(now - _MIN_BUSY_CONTEST_SECONDS, is_busy=False)
+
     def is_follower_slower_otherwise(self) -> bool:
         medians = _compute_medians(self.leader_rounds), _compute_medians(self.follower_rounds)
         return any(_is_faster(*medians, part, _SCREENING_FACTOR) for part in _MARGINS_SECONDS)
@@ -141,7 +145,8 @@ class SpeedComparison:
                 return None
             if successor := self._finish_round(follower_names):
                 return successor
-        interval = _CONTEST_INTERVAL_SECONDS if self._contests else _SCREENING_INTERVAL_SECONDS
+        is_urgent = not all(contest.is_postponed(now) for contest in self._contests.values())
+        interval = _CONTEST_INTERVAL_SECONDS if is_urgent else _SCREENING_INTERVAL_SECONDS
         if follower_names and age_seconds >= interval and now < self._append_time + _IDLE_SECONDS:
             self._start_round(follower_names)
         return None
