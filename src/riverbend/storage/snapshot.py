@@ -60,7 +60,7 @@ class Snapshot:
         """Read the arrays of group from chunk. Return the function that detaches them."""
         if group.layout_number is not None:
             layout = list_tile_layouts(self.schema)[group.layout_number]
-            return _add_items(self.get_tile_set(segment_index, layout).arrays, decode_arrays(chunk))
+            return self.get_tile_set(segment_index, layout).attach_arrays(decode_arrays(chunk))
         table = self
         if group.table_index is not None:
             table = self.get_table(self.schema.list_tables()[group.table_index].table)

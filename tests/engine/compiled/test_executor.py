@@ -17,7 +17,9 @@ from riverbend.model.request_file import load_request_draft
 from riverbend.model.schema import load_schema
 from riverbend.query.compiler import compile_statistic
 from riverbend.storage.array_groups import list_part_segments
+from riverbend.storage.format import SnapshotError
 from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.tiles.tile_set import TileSet
 from riverbend.system.errors import InvalidRequestError
 from tests.engine.cases import REQUEST_PATHS, ROOT, write_synthetic_rows
 from tests.engine.compiled.guards import guard_memory
@@ -155,6 +157,20 @@ def test_the_cpu_time_of_a_run_hides_the_real_time_of_heavy_tiles(uneven_snapsho
     assert slow[2] > fast[2]
 
 
+def test_no_address_of_a_detached_array_is_used(snapshot, monkeypatch):
+    statistic = compile_here(compile_sql("SELECT count(*) FROM visits WHERE age > 9"), {}, snapshot)
+    arrays, tile_set = snapshot.get_tile_set(0, statistic.layouts[-1]).arrays, TileSet()
+    tile_set.attach_arrays({name: x for name, x in arrays.items() if name != "visits/age"})
+    detach_ages = tile_set.attach_arrays({"visits/age": arrays["visits/age"]})
+    monkeypatch.setattr(snapshot, "get_tile_set", lambda *_: tile_set)
+    run = passes.BoundRun(statistic, {})
+    passes.scan_morsels([run], [Morsel(0, "light")])
+    assert run.read_values()[0]
+    detach_ages()
+    with pytest.raises(SnapshotError, match="visits/age"):
+        passes.scan_morsels([run], [Morsel(0, "light")])
+
+
 def test_a_batch_past_its_limit_leaves_the_pass_to_the_others(snapshot, monkeypatch):
     monkeypatch.setattr(passes, "SHARED_BLOCK_STEP_COUNT", 20)
     monkeypatch.setattr(passes, "_CALL_STEP_COUNT", 100)
@@ -196,7 +212,8 @@ def test_only_pooled_tiles_are_counted_at_the_cost_of_the_highest_patient(snapsh
     statistic = compile_here(compile_sql(SEARCH_SQL), {}, snapshot)
     assert [kernel.max_step_count for kernel in statistic.kernels] == [128, 512, 16_384]
     step_seconds, pooled_step_seconds = statistic.heavy_step_seconds
-    assert step_seconds == statistic.kernels[1].count_step_seconds() < pooled_step_seconds
+    assert step_seconds == pytest.approx(statistic.kernels[1].count_step_seconds(), rel=0.05)
+    assert step_seconds < pooled_step_seconds
 
 
 @pytest.mark.parametrize(

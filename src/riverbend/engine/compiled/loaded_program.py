@@ -8,7 +8,7 @@ from typing import Any
 from riverbend.engine.compiled.indexes import derive_partition
 from riverbend.engine.compiled.ir.derived import Derived, Resolver
 from riverbend.engine.compiled.operators.scans import StoredArray
-from riverbend.engine.compiled.program import DRIVER_NAME, Kernel, Program
+from riverbend.engine.compiled.program import CYCLE_SECONDS, DRIVER_NAME, Kernel, Program
 from riverbend.engine.compiled.toolchain import LoadedCode
 from riverbend.query.plan import Plan
 from riverbend.query.render.expression_sql import Parameters
@@ -17,7 +17,7 @@ from riverbend.storage.tiles.tile_set import LANE_COUNT, HeavyCapacity
 
 # These were fitted to synthetic visits; see journal/compiled-scans.md. A run on an index takes the
 # first share of the time, and code that values can skip takes the second share of its count.
-_INDEX_SHARE, _VARIABLE_SHARE, _STEP_SECONDS, _CYCLE_SECONDS = 0.27, 0.26, 3.4e-9, 7.3e-11
+_INDEX_SHARE, _VARIABLE_SHARE, _STEP_SECONDS, _FITTED_CYCLE_SECONDS = 0.27, 0.26, 3.4e-9, 7.3e-11
 _SEGMENT_STEP_COUNT, _POOL_STEP_COUNT = 1 << 18, 40_000
 _DriverType = ctypes.CFUNCTYPE(None, *[ctypes.c_int64] * 4)
 
@@ -42,9 +42,17 @@ class LoadedProgram:
         self.scratch_bytes = max(mmap.PAGESIZE, *(kernel.scratch_bytes for kernel in self.kernels))
         self.pads_heavy_tiles = self.kernels[-1].lane_count > 1
         # The most time for each step of a HeavyCapacity. Sorts cost most in the highest tiles, and
-        # the work for each patient in the lowest, which are like light ones.
-        step_seconds = [x.count_step_seconds() * self.pads_heavy_tiles for x in self.kernels]
-        self.heavy_step_seconds = max(step_seconds[:2]), max(step_seconds)
+        # the work for each patient in the lowest, where it is at most all of a light tile's.
+        light, *others = self.kernels
+        step_seconds = [
+            kernel.count_step_seconds()
+            + min(kernel.constant_cycles * CYCLE_SECONDS, light.count_tile_seconds())
+            / lower.max_step_count
+            for lower, kernel in zip(self.kernels, others, strict=False)
+        ]
+        if not (step_seconds and self.pads_heavy_tiles):
+            step_seconds = [light.count_step_seconds() * self.pads_heavy_tiles]
+        self.heavy_step_seconds = step_seconds[0], max(step_seconds)
 
     def count_scan_seconds(self) -> float:
         """Return the most time that one patient adds to one run's padded scan of any morsels."""
@@ -62,7 +70,7 @@ class LoadedProgram:
         share, kernel = _INDEX_SHARE if partition.layout.index_column else 1, self.kernels[0]
         cycles = kernel.fixed_cycles + _VARIABLE_SHARE * kernel.variable_cycles
         cycles *= LANE_COUNT / kernel.lane_count / kernel.max_step_count
-        light_seconds = _SEGMENT_STEP_COUNT * (_STEP_SECONDS + cycles * _CYCLE_SECONDS)
+        light_seconds = _SEGMENT_STEP_COUNT * (_STEP_SECONDS + cycles * _FITTED_CYCLE_SECONDS)
         pool_step_count = _POOL_STEP_COUNT // max(len(self.snapshot.segments), 1)
         capacity = HeavyCapacity(int(share * _SEGMENT_STEP_COUNT / 16), pool_step_count)
         return share * light_seconds + self.count_heavy_seconds(capacity)

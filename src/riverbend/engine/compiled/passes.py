@@ -32,7 +32,7 @@ from riverbend.system.caches import LruCache
 SHARED_BLOCK_STEP_COUNT = 512
 # Native code returns to Python after this many steps of all runs, so that signal handlers run.
 _CALL_STEP_COUNT = 1 << 18
-_MAX_BLOCK_LIST_COUNT = 1024
+_MAX_BLOCK_LIST_COUNT, _MAX_ARRAY_LIST_COUNT = 1024, 256
 # The most time that Python takes for the blocks of a heavy morsel.
 HEAVY_OVERHEAD_SECONDS = 5e-5
 _thread_state = threading.local()
@@ -75,7 +75,6 @@ class _SnapshotCaches:
         tables = (snapshot.get_table(table.table) for table in snapshot.schema.list_tables())
         columns = {(x.schema.table, y.name): y for x in tables for y in x.columns.values()}
         self.resolver = Resolver({key: column.dictionary for key, column in columns.items()})
-        self.null_codes = {NullCode(*key): column.value_count for key, column in columns.items()}
         # Each list has the size 1, so that no number of tiles decides an eviction.
         self.block_lists = LruCache[Hashable, tuple[NDArray[np.int64]]](_MAX_BLOCK_LIST_COUNT)
 
@@ -162,33 +161,33 @@ class BoundBatch:
         return [values[key] for key in self._keys]
 
 
-class _ArrayEntries(dict[Hashable, int]):
-    """The entries of %arrays for one tile set, which are valid until a chunk is detached."""
+def _get_array(tile_set: TileSet, name: str) -> NDArray[Any]:
+    if name not in tile_set.arrays:
+        raise SnapshotError(f"the tiled array {name} is not in memory")
+    return tile_set.arrays[name]
 
-    def __init__(self, snapshot: Snapshot, tile_set: TileSet) -> None:
-        self._tile_set, self._null_codes = tile_set, _get_caches(snapshot).null_codes
-        self._step_counts: dict[str, int] = {}
 
-    def __missing__(self, key: Hashable) -> int:
-        if isinstance(key, StepCount):
-            # It is only complete once all arrays have been read, so it is not stored.
-            return self._step_counts.get(key.table, 0)
-        if isinstance(key, NullCode):
-            return self._null_codes[key]
-        name = key.name if isinstance(key, StoredArray) else str(key)
-        if (array := self._tile_set.arrays.get(name)) is None:
-            raise SnapshotError(f"the tiled array {name} is not in memory")
-        if isinstance(key, StoredArray):
-            count = array.nbytes // key.step_bytes
-            self._step_counts[key.table] = min(self._step_counts.get(key.table, count), count)
-        address = self[key] = _get_address(array)
-        return address
+def _describe_array(snapshot: Snapshot, tile_set: TileSet, kernel: Kernel, key: Hashable) -> int:
+    if isinstance(key, NullCode):
+        return snapshot.get_table(key.table).columns[key.column].value_count
+    if isinstance(key, StepCount):
+        arrays = (x for x in kernel.arrays if isinstance(x, StoredArray) and x.table == key.table)
+        step_counts = (_get_array(tile_set, x.name).nbytes // x.step_bytes for x in arrays)
+        return min(step_counts, default=0)
+    name = key.name if isinstance(key, StoredArray) else str(key)
+    return _get_address(_get_array(tile_set, name))
 
-    def encode_entries(self, keys: Sequence[Hashable]) -> NDArray[np.uint64]:
-        """Return the entries of keys. A StepCount holds for all their arrays."""
-        for key in keys:
-            self[key]
-        return np.array([self[key] for key in keys], np.uint64)
+
+def _get_array_list(snapshot: Snapshot, tile_set: TileSet, kernel: Kernel) -> tuple[int, object]:
+    """Return the address of a kernel's %arrays, which is valid while the second result lives."""
+    cache = tile_set.address_cache
+    if not (entry := cache.get(kernel.arrays)):
+        _get_array(tile_set, SEEDS_NAME)
+        words = [_describe_array(snapshot, tile_set, kernel, key) for key in kernel.arrays]
+        if len(cache) >= _MAX_ARRAY_LIST_COUNT:
+            cache.clear()
+        entry = cache[kernel.arrays] = _get_address(array := np.array(words, np.uint64)), array
+    return entry
 
 
 def _get_blocks(
@@ -203,17 +202,16 @@ def _get_blocks(
 
 def _describe_calls(
     runs: Sequence[BoundRun], tile_set: TileSet, region: str
-) -> Sequence[tuple[BoundRun, tuple[int, ...], NDArray[np.uint64]]]:
+) -> Sequence[tuple[BoundRun, tuple[int, ...], object]]:
     """Return each call of scan_blocks, with its run and with an array that it refers to."""
-    entries, calls = _ArrayEntries(runs[0].statistic.snapshot, tile_set), []
-    entries.encode_entries([SEEDS_NAME])
+    calls = []
     for run in runs:
         statistic, min_step_count = run.statistic, 0
         for index in statistic.list_kernel_indexes(region):
             kernel = statistic.kernels[index]
-            arrays, scratch = entries.encode_entries(kernel.arrays), get_scratch_address(kernel)
-            pointers = statistic.addresses[index], _get_address(arrays), *run.locate_buffers(index)
-            calls.append((run, (*pointers, scratch, min_step_count, 0), arrays))
+            address, array = _get_array_list(statistic.snapshot, tile_set, kernel)
+            pointers = statistic.addresses[index], address, *run.locate_buffers(index)
+            calls.append((run, (*pointers, get_scratch_address(kernel), min_step_count, 0), array))
             min_step_count = kernel.max_step_count + 1
     return calls
 

@@ -77,7 +77,7 @@ class Kernel(NamedTuple):
     lane_count: int
     max_step_count: int
     # What each 8-byte entry of the first two arguments holds.
-    arrays: Sequence[Hashable]
+    arrays: tuple[Hashable, ...]
     arguments: Sequence[Any]
     total_count: int
     scratch_bytes: int
@@ -89,6 +89,8 @@ class Kernel(NamedTuple):
     # The most cycles that are spent on one lane separately.
     lane_cycles: float
     read_cycles: float
+    # The most cycles of a tile that need not fall with its height.
+    constant_cycles: float
 
     def read_values(self, totals: NDArray[np.int64]) -> NDArray[np.int64]:
         """Return the exact components, from the totals that the kernel has added to."""
@@ -172,6 +174,7 @@ def _emit_kernel(
         function.variable_cycles,
         function.lane_cycles,
         function.read_cycles,
+        sum(y for x, y in function.cycles_by_frequency.items() if x < max_step_count / 4),
     )
     return kernel, f"{header} {{\n{function.render_body()}\nret void\n}}"
 

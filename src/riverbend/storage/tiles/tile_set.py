@@ -23,6 +23,7 @@ is in the last heavy tiles of every partition that has a row of hers, and may be
 segment; see heavy_region.py. They have at most patient_row_limit steps.
 """
 
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -79,6 +80,20 @@ class TileSet:
     """In a worker, arrays has only those of the chunks that its node has sent."""
 
     arrays: Arrays = field(default_factory=dict)
+    # For readers' values that hold addresses of arrays. It is emptied when an array is removed.
+    address_cache: dict[Hashable, Any] = field(default_factory=dict)
+
+    def attach_arrays(self, arrays: Arrays) -> Callable[[], None]:
+        """Add arrays, and return the function that removes them."""
+
+        def detach_arrays() -> None:
+            self.address_cache.clear()
+            for name in arrays:
+                del self.arrays[name]
+
+        self.address_cache.clear()
+        self.arrays.update(arrays)
+        return detach_arrays
 
     def locate_partition(self, partition: int = 0) -> TileRanges:
         """Return the tiles of partition. The base layout has only partition 0."""

@@ -5,6 +5,7 @@ from Python numbers. Each instruction states its cost in cycles, which is multip
 trip counts of the loops around it.
 """
 
+import collections
 import contextlib
 import contextvars
 import itertools
@@ -59,6 +60,8 @@ class Function:
         self.lane_cycles = 0.0
         # The part of the fixed and the variable cycles that reads main memory.
         self.read_cycles = 0.0
+        # By the frequency of their block: all cycles of one tile, with those of all its lanes.
+        self.cycles_by_frequency = collections.defaultdict[float, float](float)
         self.is_discarding = False
         # The offset and the size of each scratch array.
         self.scratch_arrays: list[tuple[int, int]] = []
@@ -118,6 +121,7 @@ def activate_function(function: Function) -> Iterator[None]:
 def add_cycles(cycles: float) -> None:
     """Count cycles for each execution of the current block."""
     function = get_function()
+    function.cycles_by_frequency[function.frequency] += cycles * function.frequency
     if function.depends_on_values:
         function.variable_cycles += cycles * function.frequency
     else:
@@ -127,7 +131,8 @@ def add_cycles(cycles: float) -> None:
 def add_lane_cycles(cycles: float) -> None:
     """Count cycles that each execution of the current block may spend on each single lane."""
     function = get_function()
-    function.lane_cycles += cycles * function.frequency
+    function.lane_cycles += (total := cycles * function.frequency)
+    function.cycles_by_frequency[function.frequency] += total * function.lane_count
 
 
 def append_line(text: str, cycles: float = 0) -> None:

@@ -86,7 +86,8 @@ class AggregationCompiler:
         needed = [*list_columns(*list_expressions(parts)), RANK]
         join = aggregation.find_bounded_join()
         self._pair_bound = PairBound(join, aggregation.max_rows, self._find_start) if join else None
-        compiler = replace(self._create_compiler(admitted), pair_bound=self._pair_bound)
+        compiler = self._create_compiler(admitted, len(aggregation.row_limits))
+        compiler = replace(compiler, pair_bound=self._pair_bound)
         rows = compiler.lower_relation(aggregation.input, needed)
         with open_preheader():
             self._lacks_cell = MaskRegister()
@@ -107,11 +108,12 @@ class AggregationCompiler:
         if aggregation.counts_left_out:
             self._count_patients(~admitted)
 
-    def _create_compiler(self, admitted: Mask) -> RelationCompiler:
-        limits = self._aggregation.max_row_product
-        joins = (inputs for inputs, _ in self._aggregation.resolve_row_limits() if inputs[1:])
-        pair_limits = {(id(inputs[0]), id(inputs[1])): limits for inputs in joins}
-        return RelationCompiler(partial(self._reader.scan_rows, admitted), pair_limits)
+    def _create_compiler(self, admitted: Mask, limit_count: int) -> RelationCompiler:
+        """The patients in admitted are within the first limit_count row limits."""
+        limits = list(self._aggregation.resolve_row_limits())[:limit_count]
+        pair_limits = {(id(x[0]), id(x[1])): limit for x, limit in limits if x[1:]}
+        row_limits = {id(inputs[0]): limit for inputs, limit in limits if not inputs[1:]}
+        return RelationCompiler(partial(self._reader.scan_rows, admitted, row_limits), pair_limits)
 
     def _admit_patients(self, max_step_count: int) -> Mask:
         """Return the lanes of the patients who are within all row limits."""
@@ -126,8 +128,8 @@ class AggregationCompiler:
             left_out = MaskRegister()
         step_count = functools.reduce(Scalar.__add__, map(self._reader.count_steps, tables))
         with branch_if(step_count > aggregation.max_unchecked_rows):
-            for inputs, limit in aggregation.resolve_row_limits():
-                compiler = self._create_compiler(~left_out.read_mask())
+            for index, (inputs, limit) in enumerate(aggregation.resolve_row_limits()):
+                compiler = self._create_compiler(~left_out.read_mask(), index)
                 counts = (_count_rows(compiler.lower_relation(item, [])) for item in inputs)
                 left_out.set_lanes(functools.reduce(Value.__mul__, counts) > limit)
         return ~left_out.read_mask()

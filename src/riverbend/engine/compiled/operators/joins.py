@@ -92,7 +92,8 @@ def _enumerate_matches(
     pair_share: float,
 ) -> Rows:
     def aggregate_pairs(row: Row) -> dict[Expression, Value]:
-        with scale_frequency(pair_share, is_fixed=True):
+        # Nested loops grow faster with the height than fixed code may.
+        with scale_frequency(pair_share, is_fixed=left.is_single):
             return compute_aggregates(_pair_rows(row, candidates(row), conditions), aggregates)
 
     return compute_columns(left, aggregate_pairs)
@@ -149,7 +150,7 @@ def _list_pairs(
 
     with left.iterate_rows() as (left_step, row):
         pairs = _pair_rows(row, candidates(row), conditions)
-        with scale_frequency(pair_share, is_fixed=True), pairs.iterate_rows() as (right_step, pair):
+        with scale_frequency(pair_share), pairs.iterate_rows() as (right_step, pair):
             has_match = MaskRegister()
             has_match.set_lanes(pair.mask)
             append_pair(pair.mask, pair.mask, left_step, right_step)

@@ -115,6 +115,8 @@ class SearchTable:
 
     def __init__(self, rows: Rows, compute_codes: Callable[[Row], Sequence[Value]]) -> None:
         self._length, self._max_length = rows.step_count, rows.max_step_count
+        # With one lane, a gather is an ordinary load.
+        self._max_pivot_count = _MAX_PIVOT_COUNT if get_function().lane_count > 1 else _GROUP_SIZE
         with rows.iterate_rows(is_reversed=not rows.is_dense) as (step, row):
             codes = compute_codes(row)
             self.packing = create_packing(codes)
@@ -129,13 +131,13 @@ class SearchTable:
                 self._arrays.store_words(step, [register.read_value() for register in registers])
         _end_records(self._arrays, self._length, words)
         self._pivots, self._pivot_count, self._level_count = self._arrays, self._length, ZERO
-        if self._max_length > _MAX_PIVOT_COUNT:
+        if self._max_length > self._max_pivot_count:
             self._level_count = (
-                (self._length - (self._length > 0)) // _MAX_PIVOT_COUNT
+                (self._length - (self._length > 0)) // self._max_pivot_count
             ).compute_bit_length()
-            self._pivots = WordArrays(len(words), len(words), _MAX_PIVOT_COUNT + _GROUP_SIZE)
-            self._pivot_count = (self._length >> self._level_count).limit(_MAX_PIVOT_COUNT)
-            with loop_over(self._pivot_count, _MAX_PIVOT_COUNT) as index:
+            self._pivots = WordArrays(len(words), len(words), self._max_pivot_count + _GROUP_SIZE)
+            self._pivot_count = (self._length >> self._level_count).limit(self._max_pivot_count)
+            with loop_over(self._pivot_count, self._max_pivot_count) as index:
                 step = ((index + 1) << self._level_count) - 1
                 self._pivots.store_words(index, self._arrays.load_words(step))
             _end_records(self._pivots, self._pivot_count, words)
@@ -150,20 +152,20 @@ class SearchTable:
         return self._count_words([pack_target(self.packing, target) for target in targets])
 
     def _count_words(self, packed: Sequence[Sequence[Value]]) -> list[Value]:
-        max_length, max_pivot_count = self._max_length, min(self._max_length, _MAX_PIVOT_COUNT)
+        max_length, max_pivot_count = self._max_length, min(self._max_length, self._max_pivot_count)
         with _loop_over_groups(self._pivots, self._pivot_count, max_pivot_count) as records:
             counts = [create_integer_register(0, 2 * max_length) for _ in packed]
             for (count, target), words in itertools.product(
                 zip(counts, packed, strict=True), records
             ):
                 count.add_value(to_value(1), test_words_less(words, target))
-        if max_length > _MAX_PIVOT_COUNT:
+        if max_length > self._max_pivot_count:
             stride, length = (
                 broadcast_scalar(x, 0, max_length) for x in (ONE << self._level_count, self._length)
             )
             for count in counts:
                 count.write_value(apply_bits("mul", count.read_value(), stride, 2 * max_length))
-            max_level_count = ((max_length - 1) // _MAX_PIVOT_COUNT).bit_length()
+            max_level_count = ((max_length - 1) // self._max_pivot_count).bit_length()
             with loop_over(self._level_count, max_level_count, is_reversed=True) as level:
                 distance = broadcast_scalar(ONE << level, 1, max_length)
                 for count, target in zip(counts, packed, strict=True):

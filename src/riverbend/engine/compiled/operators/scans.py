@@ -1,6 +1,6 @@
 """Reads the stored columns of one tile. storage/tiles/tile_set.py describes the arrays."""
 
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Mapping
 from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
@@ -13,7 +13,6 @@ from riverbend.engine.compiled.ir.control import (
     compute_address,
     load_scalar,
     loop_over,
-    scale_frequency,
 )
 from riverbend.engine.compiled.ir.derived import Dictionary, derive_stored_texts
 from riverbend.engine.compiled.ir.function import (
@@ -55,11 +54,10 @@ from riverbend.storage.tiles.tile_set import (
 )
 
 _PREFETCH_BYTES, _CACHE_LINE_BYTES = 2048, 64
-# One core's share of the memory bandwidth.
-_BYTES_PER_CYCLE = 4
+# One core's share of the bandwidth of main memory, and of the last cache.
+_BYTES_PER_CYCLE, _CACHED_BYTES_PER_CYCLE = 4, 12
 # All columns of a tile up to this high stay in the second-level cache.
 _MAX_CACHED_STEP_COUNT = 512
-_CACHED_LOAD_CYCLES = 2
 # All smaller dictionaries share one class of sizes.
 _MIN_DICTIONARY_BITS = 11
 _ELEMENTS: dict[int, Element] = {8: "i8", 16: "i16", 32: "i32", 64: "i64"}
@@ -139,11 +137,13 @@ class TileReader:
         """Return each patient's seed."""
         return self._load_codes(SEEDS_NAME, self._tile, 16, 2**16 - 1)
 
-    def scan_rows(self, admitted: Mask, scan: Scan) -> Rows:
-        """Return the rows of the patients in admitted."""
+    def scan_rows(self, admitted: Mask, row_limits: Mapping[int, int], scan: Scan) -> Rows:
+        """Return the rows of the patients in admitted, who are within row_limits by a scan's id."""
         table = self._tables[scan.table_index]
         name, (first, count) = table.schema.table, self._locate_steps(scan.table_index)
         max_count = min(self._max_step_count, table.schema.get_patient_row_limit())
+        if get_function().lane_count == 1:
+            max_count = min(max_count, max(row_limits.get(id(scan), max_count), 2))
 
         def read_row(index: Scalar) -> Row:
             # The arrays are padded, so the step after the last one is readable.
@@ -176,8 +176,12 @@ class TileReader:
         """Have the table's first loop prefetch array, so that no loop that skips steps waits."""
 
         def prefetch_lines(step: Scalar) -> None:
-            add_cycles(cycles := array.step_bytes / _BYTES_PER_CYCLE)
-            get_function().read_cycles += cycles * get_function().frequency
+            # A nested loop reads each step from main memory once, and then from a cache.
+            function = get_function()
+            share = self._max_step_count / max(function.frequency, self._max_step_count)
+            cycles = share * array.step_bytes / _BYTES_PER_CYCLE
+            add_cycles(cycles + (1 - share) * array.step_bytes / _CACHED_BYTES_PER_CYCLE)
+            function.read_cycles += cycles * function.frequency
             address = compute_address(pass_array(array), step, array.step_bytes)
             # The processor's own prefetcher suffices for bitmaps.
             is_wide = array.step_bytes > LANE_COUNT // 8 and get_function().lane_count > 1
@@ -189,11 +193,7 @@ class TileReader:
         if stream := self._streams.get(array.table):
             stream[0].emit_here((self, array), partial(prefetch_lines, stream[1]))
         else:
-            # A nested loop reads each step from main memory once.
-            frequency = max(get_function().frequency, self._max_step_count)
-            with scale_frequency(self._max_step_count / frequency, is_fixed=True):
-                prefetch_lines(step)
-            add_cycles(_CACHED_LOAD_CYCLES * (frequency > self._max_step_count))
+            prefetch_lines(step)
 
     def _load_plane(self, table: str, column: str, name: str, step: Scalar) -> Mask:
         array = StoredArray(table, column, name, LANE_COUNT // 8)

@@ -6,6 +6,7 @@ Those are the range of the index, and the entries themselves if the table is sta
 import itertools
 import operator
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -18,7 +19,6 @@ from riverbend.engine.compiled.ir.control import (
     load_scalar,
     loop_over,
     open_preheader,
-    scale_frequency,
 )
 from riverbend.engine.compiled.ir.derived import (
     ARRAY_CALL_SECONDS,
@@ -56,6 +56,8 @@ from riverbend.engine.compiled.ir.values import (
 # Half-open, ascending and disjoint.
 Ranges = Sequence[tuple[int, int]]
 _MAX_UNROLLED_RANGE_COUNT, _MAX_LOOPED_RANGE_COUNT = 6, 48
+# A list that may be longer than that is looked up unless a run has at most this many ranges.
+_MAX_SHORT_RANGE_COUNT = 12
 _MAX_PIECE_COUNT, _MAX_STATIC_TABLE_LENGTH = 24, 2**17
 # AVX-512 reads any of 64 words of 16 bits with one permutation.
 _PERMUTED_WORD_COUNT, _MAX_PERMUTATION_COUNT = 64, 24
@@ -303,7 +305,7 @@ def test_ranges(value: Value, ranges: Derived[Ranges], count: Derived[int], max_
         not count.is_static or max_count <= _MAX_LOOPED_RANGE_COUNT,
     )
     if max_count > _MAX_LOOPED_RANGE_COUNT:
-        is_long = length > _MAX_LOOPED_RANGE_COUNT
+        is_long = replace(length > _MAX_SHORT_RANGE_COUNT, is_fixed=True)
         with branch_if(is_long):
             if value.dictionary:
                 result.write_mask(test_entries(value, _derive_marks(ranges, value.dictionary)))
@@ -311,13 +313,10 @@ def test_ranges(value: Value, ranges: Derived[Ranges], count: Derived[int], max_
                 numbers = Derived(_list_members, ranges)
                 result.write_mask(find_index(value, numbers, max_count).valid)
         length = Scalar(is_long.choose(0, length).operand, is_fixed=True)
+        max_count = _MAX_SHORT_RANGE_COUNT
     if has_loop:
         table = pass_table(Derived(_flatten_ranges, ranges, count), "i64")
-        # A run takes the loop or the table, and the table's cost is counted.
-        with (
-            scale_frequency(max_count <= _MAX_LOOPED_RANGE_COUNT, is_fixed=True),
-            loop_over(length, max_count) as index,
-        ):
+        with loop_over(length, max_count) as index:
             indexes = ((index * 2 + field).limit(table.last_index) for field in (0, 1))
             scalars = (load_scalar(compute_address(table.address, item, 8)) for item in indexes)
             operands = (broadcast_operand(item.truncate(element), element) for item in scalars)
