@@ -157,3 +157,18 @@ def test_request_cannot_embed_another_file(tmp_path):
 def test_a_table_without_a_needed_row_gives_a_warning():
     with pytest.warns(UnknownConceptWarning, match="meets the conditions on `concept AS c`"):
         load_statistic(f"SELECT count(*) {DRUGS} WHERE concept_name = 'metformine'")
+
+
+@pytest.mark.parametrize(
+    "header", ["concept_id;concept_name", "concept_id, concept_name", "Concepts,", ""]
+)
+def test_a_file_without_a_plain_header_is_refused(header, tmp_path):
+    (tmp_path / "CONCEPT.csv").write_text(f"{header}\n1503297, metformin\n")
+    with pytest.raises(InvalidRequestError, match=r"line 1 of CONCEPT\.csv must have the CDM's"):
+        load_statistic(f"SELECT count(concept_name) {DRUGS}", vocabulary=str(tmp_path))
+
+
+def test_an_unnamed_column_is_ignored(tmp_path):
+    (tmp_path / "CONCEPT.csv").write_text("concept_id,concept_name,\n1503297,metformin,\n")
+    statistic = load_statistic(f"SELECT count(concept_name) {DRUGS}", vocabulary=str(tmp_path))
+    assert "(1503297, 'metformin')" in statistic.cohorts["concept_1"]

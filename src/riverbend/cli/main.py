@@ -12,6 +12,7 @@ import io
 import os
 import signal
 import sys
+import warnings
 
 import click
 
@@ -142,6 +143,7 @@ def main() -> None:
     if hasattr(signal, "SIGHUP") and signal.getsignal(signal.SIGHUP) is not signal.SIG_IGN:
         signal.signal(signal.SIGHUP, _exit_on_signal)
     sys.unraisablehook = _handle_unraisable
+    warnings.formatwarning = lambda message, *_, **__: f"warning: {message}\n"
     # Importing NumPy would otherwise start one spinning thread per core, and no command uses BLAS.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     # Imports create about 100,000 lasting objects, and collections would only traverse them.

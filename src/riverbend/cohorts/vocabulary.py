@@ -93,9 +93,24 @@ class Vocabulary:
                 delimiter=delimiter,
                 quotechar=quote,
                 escapechar=quote,
-                columns={item.strip('" '): "VARCHAR" for item in header.split(delimiter)},
+                columns=dict.fromkeys(_parse_header(header.split(delimiter), path), "VARCHAR"),
             )
         return rows.project(", ".join(map(_convert_column, filter(str.isidentifier, rows.columns))))
+
+
+def _parse_header(items: list[str], path: Path) -> list[str]:
+    """Return a distinct name for each column. Only the CDM's names are identifiers."""
+    names = [item.strip('"') for item in items]
+    # After ", " in the header, every value would start with a space, and match no condition.
+    if sum(map(str.isidentifier, names)) < 2 or any(item.startswith(" ") for item in items):
+        raise InvalidRequestError(
+            f"line 1 of {path.name} must have the CDM's column names, separated only by tabs or "
+            "only by commas"
+        )
+    return [
+        name.rstrip() if name.rstrip().isidentifier() else f"column {index}"
+        for index, name in enumerate(names)
+    ]
 
 
 def _convert_column(name: str) -> str:
