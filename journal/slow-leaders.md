@@ -73,3 +73,6 @@ A contest takes a tenth of a core on each voter. So one that has lasted 5 s, and
 
 All 80 simulated leaders that are three times slower still hand over within 5 s, under writes. In a model with bursts of 4 s every 10 s, and a leader that loses time in 6 rounds of 10 and is twice as slow on average,
 6 of 30 handovers fell in a burst before, and none after. **The number of handovers stayed 30.** The model is a guess at those machines, where the rule has not been measured.
+
+`benchmarks.slow_leader` ran with both rules at the same time, at load averages of 94 to 122. The old rule handed over in 2.7, 4.3, 6.5 and 10.3 s, and twice not within 15 s. The new one took 3.5, 3.9, 4.0, 4.5 and 7.0 s, and missed once.
+An earlier start of the new rule, at a load of 130, missed four of six. So neither meets 5 s on such a machine. The measured ratios of the means were 2.4 to 5.5, which leaves the new factor no margin in the worst case.

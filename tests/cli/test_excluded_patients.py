@@ -92,7 +92,7 @@ def test_excluded_patients_stay_out_of_every_later_import(hospital, monkeypatch)
     assert b"optout" not in b"".join(contents.values()).lower()
 
 
-def test_the_ledger_does_not_show_whether_a_list_added_a_patient(hospital):
+def test_the_ledger_does_not_show_whether_a_list_added_a_patient(hospital, tmp_path):
     with hospital.cluster.connect(OPERATOR) as operator:
 
         def get_ledger_position():
@@ -107,6 +107,13 @@ def test_the_ledger_does_not_show_whether_a_list_added_a_patient(hospital):
                 operator.exclude_patients(DATASET, [number])
                 growths[is_new].append(get_ledger_position() - position)
     assert min(growths[True]) == min(growths[False]) == 1
+    path, profile = (
+        tmp_path / "ledger.jsonl",
+        hospital.cluster.get_profile_path("hospital-01-owner-1"),
+    )
+    hospital.cli.run("audit", "export", "--output", path, "--profile", profile)
+    hospital.cli.run("audit", "verify", path, "--profile", profile)
+    assert path.read_text().count('"exclusion_list"') >= 8
 
 
 def test_rows_without_the_current_list_are_not_published(hospital, monkeypatch, tmp_path):
