@@ -35,6 +35,7 @@ def test_each_scan_of_a_pass_has_its_own_outcome(tmp_path):
             scans = [
                 replace(first, runs=[replace(first.runs[0], signature=bytes(64))]),
                 merge_tasks(first, second),
+                replace(first, patient_seconds=1e-7),
                 replace(first, max_cpu_seconds=0),
                 replace(second, timeout_seconds=0),
                 first,
@@ -42,9 +43,10 @@ def test_each_scan_of_a_pass_has_its_own_outcome(tmp_path):
                 second,
             ]
             replies = workers.call_held_workers([(0, scan) for scan in scans])
-            forged, mixed, *bodies = await asyncio.gather(*replies, return_exceptions=True)
+            forged, mixed, slow, *bodies = await asyncio.gather(*replies, return_exceptions=True)
         assert isinstance(forged, PermissionDeniedError)
         assert isinstance(mixed, InvalidRequestError)
+        assert isinstance(slow, tasks.NotCompiledError)
         values = [first.decode_reply(body).exact_values for body in bodies]
         assert values == [b"", b"", expected[0], *expected]
 

@@ -2,6 +2,7 @@
 
 import random
 from decimal import Decimal
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -171,9 +172,26 @@ def test_no_address_of_a_detached_array_is_used(snapshot, monkeypatch):
         passes.scan_morsels([run], [Morsel(0, "light")])
 
 
+@pytest.mark.parametrize("run_count", [1, 5])
+def test_no_row_decides_how_often_python_calls_the_kernels(run_count, tmp_path, monkeypatch):
+    def count_calls(codes):
+        (directory := tmp_path / str(len(codes))).mkdir()
+        rows = [row | {"diagnosis_code": "I10"} for row in generate_rows(1, 200)]
+        rows[: len(codes)] = [
+            row | {"diagnosis_code": x} for row, x in zip(rows, codes, strict=False)
+        ]
+        plan = compile_sql("SELECT count(*) FROM visits WHERE diagnosis_code LIKE 'U07%'")
+        statistic = compile_here(plan, {}, write_rows(rows, directory))
+        statistic.scan_blocks = mock.Mock(side_effect=statistic.scan_blocks)
+        passes.scan_batches([passes.BoundBatch(statistic, [{}]) for _ in range(run_count)], True)
+        return statistic.scan_blocks.call_count
+
+    monkeypatch.setattr(passes, "SHARED_BLOCK_STEP_COUNT", 2)
+    assert count_calls([]) == count_calls(["U07.1"]) == count_calls(["U07.1"] * 500)
+
+
 def test_a_batch_past_its_limit_leaves_the_pass_to_the_others(snapshot, monkeypatch):
     monkeypatch.setattr(passes, "SHARED_BLOCK_STEP_COUNT", 20)
-    monkeypatch.setattr(passes, "_CALL_STEP_COUNT", 100)
     statistic = compile_here(compile_sql("SELECT count(*) FROM visits"), {}, snapshot)
     meters = passes.ScanMeter(1e-9), passes.ScanMeter(), passes.ScanMeter(deadline=0)
     batches = [passes.BoundBatch(statistic, [{}], meter=meter) for meter in meters]

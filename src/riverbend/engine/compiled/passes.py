@@ -30,8 +30,10 @@ from riverbend.system.caches import LruCache
 
 # A block has about this many steps, which stay in the second-level cache.
 SHARED_BLOCK_STEP_COUNT = 512
-# Native code returns to Python after this many steps of all runs, so that signal handlers run.
-_CALL_STEP_COUNT = 1 << 18
+# A piece of a morsel takes about as long as this many runs on all of it.
+_PIECE_RUN_COUNT = 2
+# The one block of a lone run has all steps.
+_MAX_STEP_COUNT = 1 << 30
 _MAX_BLOCK_LIST_COUNT, _MAX_ARRAY_LIST_COUNT = 1024, 256
 # The most time that Python takes for the blocks of a heavy morsel.
 HEAVY_OVERHEAD_SECONDS = 5e-5
@@ -195,7 +197,8 @@ def _get_blocks(
 ) -> NDArray[np.int64]:
     cache, key = _get_caches(snapshot).block_lists, (partition, morsel, step_count)
     if not (entry := cache.find_value(key)):
-        blocks = list_blocks(tile_set, partition, morsel, step_count)
+        # Without tiles the kernels are still called, so that a first patient does not add that.
+        blocks = list_blocks(tile_set, partition, morsel, step_count) or [(0, 0)]
         entry = cache.store_value(key, (np.array(blocks, np.int64),))
     return entry[0]
 
@@ -224,12 +227,14 @@ def _scan_morsel(runs: Sequence[BoundRun], morsel: Morsel, is_padded: bool) -> N
     calls = _describe_calls(runs, tile_set, morsel.region)
     # No row affects the time up to here.
     start_time = time.thread_time() if is_padded else cpu_time
-    # Lone runs that are costly also have small blocks, and return to Python after each.
+    # The pieces of a run that is costly for each patient are short, and cost little beside her.
     is_costly = any(not run.statistic.pads_heavy_tiles for run in runs)
-    step_count = SHARED_BLOCK_STEP_COUNT if runs[1:] or is_costly else _CALL_STEP_COUNT
+    step_count = SHARED_BLOCK_STEP_COUNT if runs[1:] or is_costly else _MAX_STEP_COUNT
     blocks = _get_blocks(statistic.snapshot, tile_set, partition, morsel, step_count)
-    count = 1 if is_costly else max(_CALL_STEP_COUNT // step_count // len(runs), 1)
-    for piece in (blocks[first : first + count] for first in range(0, len(blocks), count)):
+    # Python runs between pieces, to check the limits. No row decides their number.
+    count = len(blocks) if is_costly else 1 if is_padded else -(-len(runs) // _PIECE_RUN_COUNT)
+    for index in range(count):
+        piece = blocks[len(blocks) * index // count : len(blocks) * (index + 1) // count]
         if not (calls := [call for call in calls if not call[0].meter.is_exhausted()]):
             break
         table = np.array([fields for _, fields, _ in calls], np.int64)

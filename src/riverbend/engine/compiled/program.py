@@ -56,6 +56,9 @@ _NOMINAL_STEP_COUNTS = 40_000, 40_000
 _MAX_UNCOMPARED_SECONDS = 1.0
 # The most cycles of a lane without a patient, beside those that its kernel counts for a patient.
 _EMPTY_LANE_CYCLES = 1000
+# A call with the first misses of its arrays, and an instruction that comes from main memory. The
+# instructions of a flush, which each call ends with, are among the latter.
+_CALL_CYCLES, _COLD_INSTRUCTION_CYCLES = 2500, 8
 DRIVER_NAME = "scan_blocks"
 _POINTERS = ("arrays", "arguments", "totals", "scratch")
 _INTEGERS = ("min_step_count", "first_tile", "end_tile")
@@ -91,6 +94,7 @@ class Kernel(NamedTuple):
     read_cycles: float
     # The most cycles of a tile that need not fall with its height.
     constant_cycles: float
+    instruction_count: int
 
     def read_values(self, totals: NDArray[np.int64]) -> NDArray[np.int64]:
         """Return the exact components, from the totals that the kernel has added to."""
@@ -116,8 +120,11 @@ class Kernel(NamedTuple):
 
         With one lane, each patient takes a time of her own in any tile. By shifting others between
         tiles, she can also add the reading of one tile.
+
+        In both cases she can add a call for one more block, and be the only one to need some code.
         """
         cycles = self.fixed_cycles + self.variable_cycles + self.lane_cycles
+        cycles += _CALL_CYCLES + _COLD_INSTRUCTION_CYCLES * self.instruction_count
         if self.lane_count == 1:
             return (cycles + self.read_cycles + LANE_COUNT * _EMPTY_LANE_CYCLES) * CYCLE_SECONDS
         return (cycles + _CLASS_WIDTH * self.fixed_cycles + self.variable_cycles) * CYCLE_SECONDS
@@ -175,8 +182,9 @@ def _emit_kernel(
         function.lane_cycles,
         function.read_cycles,
         sum(y for x, y in function.cycles_by_frequency.items() if x < max_step_count / 4),
+        (body := function.render_body()).count("\n"),
     )
-    return kernel, f"{header} {{\n{function.render_body()}\nret void\n}}"
+    return kernel, f"{header} {{\n{body}\nret void\n}}"
 
 
 def _read_clock(buffer: str) -> Scalar:

@@ -164,6 +164,8 @@ class ComputePartials(Call[Computed], frozen=True):
     omits_candidates: bool = False
     # The leader's, since the tiles of two versions may have a patient in different parts.
     tile_version: Count = TILE_VERSION
+    # What the leader's noise hides. Another processor may have slower kernels than the planner's.
+    patient_seconds: _Seconds = 1e7
 
     def __post_init__(self) -> None:
         if self.part_index >= self.part_count:

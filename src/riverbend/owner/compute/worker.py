@@ -246,6 +246,8 @@ class _Worker:
             if is_compiled and not (compiled := self._find_compiled(task, code, statistic)):
                 raise tasks.NotCompiledError("this replica has not compiled the plan")
             limits = (compiled or statistic).limits
+            if compiled and limits.patient_seconds > task.patient_seconds:
+                raise tasks.NotCompiledError("this replica's kernels exceed patient_seconds")
             if limits.min_memory_bytes > memory_bytes:
                 raise tasks.ExecutionError(describe_shortage(limits.min_memory_bytes, memory_bytes))
             if limits.array_groups.keys() - task.array_groups:
