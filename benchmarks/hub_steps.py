@@ -18,6 +18,9 @@ from riverbend.system.tracing import StepRecord
 
 # The steps at which each interval starts and ends. A step ends when the last hospital passes it.
 _INTERVALS = {
+    "check": ("received", "checked"),
+    "forward": ("checked", "forwarded"),
+    "control": ("forwarded", "reserved"),
     "admission": ("received", "admitted"),
     "offer": ("received", "offered"),
     "blob": ("reported", "stored"),

@@ -179,7 +179,7 @@ class InProcessHub:
     async def _listen(self, listener, credentials, accept_connection):
         self._accept_connection = accept_connection
 
-    def start_call(self, credentials, call, connection_time=None):
+    def start_call(self, credentials, call, connection_time=None, on_interim=None):
         """Return the future of the decoded reply. Its connection is by default a new one."""
         future = self.loop.create_future()
         connection = mock.Mock(
@@ -187,6 +187,7 @@ class InProcessHub:
             peer=credentials.identity,
             peer_certificate=credentials.certificate,
             reply=lambda _, body: future.set_result(call.decode_reply(body)),
+            send_interim_reply=lambda _, body: on_interim(call.decode_reply(body)),
             reply_error=lambda _, error: future.set_exception(error),
             reserve_bytes=lambda _: contextlib.nullcontext(),
         )

@@ -1,12 +1,16 @@
 """A simulated researcher's client, which keeps closures, returns them and resumes runs."""
 
+import collections
 import contextlib
 
+from msgspec.structs import replace
+
+from riverbend.client.early_partials import add_early_partials
 from riverbend.client.submissions import RunSubmitter
 from riverbend.protocol import hub_calls
 from riverbend.protocol.closures import RunRecord, decode_closure
-from riverbend.protocol.documents import RunDocument
-from riverbend.protocol.encoding import decode, encode
+from riverbend.protocol.documents import PartialDocument, RunDocument
+from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.system.configuration import HUB_GROUP
 from riverbend.system.errors import ConflictError, NotFoundError, OverloadedError
 from tests.simulation.fakes import FakeCredentials
@@ -27,10 +31,29 @@ class Researcher:
         self.records = {}
         self._workload, self._checker = workload, deployment.checker
         self._path_counts = deployment.simulation.path_counts
+        self._early_partials = collections.defaultdict(dict)
         self._submitter = RunSubmitter(self.call_hub)
 
     async def call_hub(self, call):
         return await self._workload.call_group(self.credentials, HUB_GROUP, call)
+
+    async def _stream_status(self, call):
+        """Return the reply to a wait, with the partials of its and earlier interim replies."""
+        early_partials = self._early_partials[call.run_id]
+
+        def add_partials(reply):
+            for key, encoded in reply.early_partials:
+                self._path_counts["early partial"] += 1
+                partial = decode(decode(encoded, Signed).payload, PartialDocument)
+                pair = call.run_id, partial.owner
+                is_accepted = pair in self._checker.hub.accepted_commitments
+                assert is_accepted, "a partial was sent that the hub has not accepted"
+                early_partials[key] = encoded
+
+        call = replace(call, streams_partials=True, known_partials=list(early_partials))
+        arguments = self.credentials, HUB_GROUP, call
+        status = await self._workload.call_group(*arguments, on_interim=add_partials)
+        return add_early_partials(status, early_partials)
 
     async def call_for_run(self, run_id, call):
         """Return the checked RunStatus that is the reply to call."""
@@ -38,6 +61,8 @@ class Researcher:
         read = results.start_read(run_id)
         is_submission = isinstance(call, hub_calls.SubmitRun)
         send_call = self._submitter.send_submission if is_submission else self.call_hub
+        if isinstance(call, hub_calls.GetRunStatus) and call.wait and run_id[0] < "8":
+            send_call = self._stream_status
         try:
             status = await send_call(call)
         except (ConflictError, NotFoundError, OverloadedError) as error:

@@ -85,9 +85,9 @@ class StaffWorkload:
         self._deployment.client_process.activate()
         self.start_task(run_operation()).add_done_callback(lambda _: coroutine.close())
 
-    async def call_group(self, credentials, group, call):
+    async def call_group(self, credentials, group, call, on_interim=None):
         client = GroupClient(list(self._deployment.groups[group].replicas), credentials, group)
-        return await client.call(call, _CALL_TIMEOUT_SECONDS)
+        return await client.call(call, _CALL_TIMEOUT_SECONDS, on_interim=on_interim)
 
     async def add_data_owner(self, owner):
         certificate = create_data_owner(owner).certificate

@@ -135,6 +135,7 @@ class BaseClient:
         call: Call[Reply],
         hedge_seconds: float = DEFAULT_HEDGE_SECONDS,
         ping_delay_seconds: float = DEFAULT_PING_DELAY_SECONDS,
+        on_interim: Callable[[Reply], None] | None = None,
     ) -> Reply:
         """Make one of protocol.hub_calls. A long poll's shortest wait extends its timeout.
 
@@ -144,7 +145,13 @@ class BaseClient:
         is_long_poll = isinstance(call, _StatusCall) and call.wait
         timeout_seconds = self._timeout_seconds + is_long_poll * hub_calls.MAX_WAIT_SECONDS
         return await self._hub.call(
-            call, timeout_seconds, hedge_seconds, ping_delay_seconds, awaits_transfer
+            call,
+            timeout_seconds,
+            hedge_seconds,
+            ping_delay_seconds,
+            awaits_transfer,
+            None,
+            on_interim,
         )
 
     async def call_hospital(self, call: Call[Reply], max_seconds: float = math.inf) -> Reply:

@@ -24,6 +24,7 @@ from riverbend.client.base import (
     check_timeout,
     normalize_id,
 )
+from riverbend.client.early_partials import add_early_partials, has_large_result
 from riverbend.client.result import Result
 from riverbend.client.result_store import ResultStore, build_status, index_partials
 from riverbend.client.revoked_signers import check_partial_signers
@@ -315,28 +316,39 @@ class RunReader(BaseClient):
         wait_seconds: float,
         accepts_provisional: bool,
     ) -> tuple[RunStatus, float]:
-        """Return a status with its partials, and the duration of the call that gave it."""
-        started_at = time.monotonic()
+        """Return a status with its partials, and the duration of the calls that gave those."""
+        started_at, streams_partials = time.monotonic(), False
         if signed := self._own_runs.get(run_id):
-            request_id = decode(signed.payload, RunDocument).request_id
-            if request := self._requests.find_value(request_id):
-                self._prepare_result(run_id, request[1].request)
+            run = decode(signed.payload, RunDocument)
+            if cached := self._requests.find_value(run.request_id):
+                self._prepare_result(run_id, request := cached[1].request)
+                streams_partials = generation is None and has_large_result(run, request)
+        early_partials: dict[hub_calls.PartialKey, bytes] = {}
         while True:
             called_at = time.monotonic()
             waited_seconds = called_at - started_at
+            call = GetRunStatus(
+                run_id,
+                True,
+                wait_seconds,
+                generation=generation,
+                accepts_provisional=accepts_provisional,
+                streams_partials=streams_partials,
+                known_partials=list(early_partials),
+            )
             status = await self.call_hub(
-                GetRunStatus(
-                    run_id,
-                    True,
-                    wait_seconds,
-                    generation=generation,
-                    accepts_provisional=accepts_provisional,
-                ),
+                call,
                 hedge_seconds=wait_seconds + WAIT_MARGIN_SECONDS,
                 ping_delay_seconds=max(waited_seconds / 2, _MIN_RESULT_PING_DELAY_SECONDS),
+                on_interim=lambda reply: early_partials.update(reply.early_partials),
             )
             if status.state in FINAL_RUN_STATES or (accepts_provisional and status.is_provisional):
-                return status, time.monotonic() - called_at
+                status = add_early_partials(status, early_partials)
+                if _has_all_partials(status) or not streams_partials:
+                    return status, time.monotonic() - (started_at if early_partials else called_at)
+                # An interim reply was dropped.
+                streams_partials = False
+                continue
             if status.state == "interrupted":
                 status = await self._resume_own_run(run_id)
             on_progress(read_run(run_id, status))

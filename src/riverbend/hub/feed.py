@@ -15,7 +15,7 @@ from riverbend.hub import messages
 from riverbend.hub.deadlines import Deadlines
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.run import Phase, Run
-from riverbend.protocol.closures import PENDING
+from riverbend.protocol.closures import DELIVERED, PENDING
 from riverbend.protocol.encoding import encode
 from riverbend.system.timers import Timer
 from riverbend.transport.rpc import Connection
@@ -29,6 +29,8 @@ _EMPTY_FEED_SECONDS = 0.05
 _MAX_OWNERS_AT_LEADER = 50
 # With no more open runs than this, researchers are sent to the leader too.
 _MAX_RUNS_AT_LEADER = 4
+# Each Feed looks at this many runs of a gateway for new partials. Other results are sent whole.
+_MAX_STREAMED_RUN_COUNT = 32
 # The owners that an item of a Feed concerns, and the encoded item.
 _EncodedItem = tuple[list[str], msgspec.Raw]
 
@@ -41,6 +43,30 @@ class Subscription:
     final_runs: list[Run] = field(default_factory=list)
     stalled_run_ids: list[str] = field(default_factory=list)
     sent_at: float = -math.inf
+    # By run id: an attempt whose partials are sent, and the indexes of those so far.
+    _streamed_runs: dict[str, tuple[Run, set[int]]] = field(default_factory=dict)
+
+    def watch_partials(self, run: Run) -> None:
+        """Answer WatchPartials."""
+        if len(self._streamed_runs) < _MAX_STREAMED_RUN_COUNT:
+            self._streamed_runs[run.id] = run, set()
+
+    def take_partials(self, is_reset: bool) -> list[messages.AcceptedPartial]:
+        """Return the partials that the runs of watch_partials have accepted since the last call."""
+        items = []
+        for run, indexes in list(self._streamed_runs.values()):
+            # The last partial of a closed run travels while its closure is signed.
+            is_open = run.phase in (Phase.RUNNING, Phase.CLOSED) and not is_reset
+            if not (is_open and run.phase == Phase.RUNNING):
+                del self._streamed_runs[run.id]
+            if is_open and run.answers.count(DELIVERED) > len(indexes):
+                for index, answer in enumerate(run.answers):
+                    if answer == DELIVERED and index not in indexes:
+                        indexes.add(index)
+                        if item := run.get_delivery(run.owners[index]).partial:
+                            key = run.generation, index
+                            items.append(messages.AcceptedPartial(run.id, key, item))
+        return items
 
     def select_items(self, items: list[_EncodedItem]) -> list[Any]:
         """Return the items that concern a subscribed owner."""
@@ -191,8 +217,10 @@ class FeedPublisher:
             feed.final_runs, subscription.final_runs = subscription.final_runs, []
             changes = (feed.opened_runs, feed.changed_owners, feed.final_runs, feed.is_reset)
             feed.stalled_run_ids, subscription.stalled_run_ids = subscription.stalled_run_ids, []
+            feed.accepted_partials = subscription.take_partials(self._is_reset)
             if (
                 any(changes)
+                or feed.accepted_partials
                 or feed.stalled_run_ids
                 or feed.ended_runs
                 or feed.returned_run_ids

@@ -25,10 +25,12 @@ from riverbend.node.service import Service
 from riverbend.node.store import Command
 from riverbend.protocol.ballots import BallotStatus
 from riverbend.protocol.budgets import BudgetStatus
+from riverbend.protocol.closures import DELIVERED
 from riverbend.protocol.documents import get_owner
 from riverbend.protocol.encoding import decode, encode
 from riverbend.system.errors import InvalidRequestError, NotFoundError, RiverbendError
 from riverbend.system.text import quote_value
+from riverbend.system.tracing import record_step
 from riverbend.transport.identity import Identity
 from riverbend.transport.rpc import encode_error
 
@@ -87,6 +89,7 @@ class GatewayApi:
             lambda _, call: self._ballot_timer.wait_for_ballot(call.run_id, call.number),
         )
         service.register(messages.FindRuns, ["hub"], self._find_runs)
+        service.register(messages.WatchPartials, ["hub"], self._watch_partials)
         service.register(messages.FindRunEntries, ["hub"], self._find_run_entries)
         service.register(messages.CommitResumption, ["hub"], self._commit_resumption)
         service.register(messages.CommitRequests, ["hub"], self._commit_requests)
@@ -160,6 +163,7 @@ class GatewayApi:
             await wait_for_access(self._state)
 
     async def _admit_runs(self, _caller: Identity, call: messages.AdmitRuns) -> list[object]:
+        record_step("forwarded", (admission.run_id for admission in call.admissions))
         await self._wait_for_access()
         results: dict[int, AdmissionResult] = {}
         proposed: dict[int, commands.Admission] = {}
@@ -182,6 +186,7 @@ class GatewayApi:
                     elif not isinstance(obstacle, Undecided):
                         results[index] = self._admission.build_refusal(obstacle)
             if proposed:
+                record_step("reserved", (admission.run_id for admission in proposed.values()))
                 entries = await self._proposer.admit_runs(list(proposed.values()))
                 for (index, admission), entry in zip(proposed.items(), entries, strict=True):
                     # A partial that was missing at the admission may have been returned since.
@@ -205,6 +210,12 @@ class GatewayApi:
         await self._pass_barrier()
         await wait_for_access(self._state)
         return [self._describe_entry(run_id, self._find_entry(run_id)) for run_id in call.run_ids]
+
+    async def _watch_partials(self, _caller: Identity, call: messages.WatchPartials) -> None:
+        if run := self._state.runs.running.get(call.run_id):
+            self._subscription.watch_partials(run)
+            if DELIVERED in run.answers:
+                self._feed.publish_changes()
 
     async def _find_run_entries(self, _caller: Identity, call: messages.FindRunEntries) -> object:
         await self._pass_barrier()

@@ -111,6 +111,14 @@ def take_page(
     return page, False
 
 
+class AcceptedPartial(msgspec.Struct, array_like=True, gc=False):
+    """A partial that an unfinished attempt has accepted."""
+
+    run_id: str
+    key: tuple[int, int]
+    location: Item
+
+
 class Feed(_NodeMessage):
     """The changes that the replica has applied since its last Feed to this gateway."""
 
@@ -134,6 +142,8 @@ class Feed(_NodeMessage):
     ended_runs: list[Run] = []
     # The runs that have got a closure of another generation. An item of final_runs may omit it.
     returned_run_ids: list[str] = []
+    # Those of the runs of WatchPartials.
+    accepted_partials: list[AcceptedPartial] = []
 
 
 class AnnounceProgress(_NodeMessage):
@@ -186,6 +196,12 @@ class FindRuns(Call[list[FoundRun | EncodedError]], frozen=True):
     """Read runs linearizably for researchers."""
 
     run_ids: list[str]
+
+
+class WatchPartials(Call[None], frozen=True):
+    """Add the earlier and later partials of a running run to the feed, if it has room for that."""
+
+    run_id: str
 
 
 class FindRunEntries(Call[list[RunEntry | None]], frozen=True):

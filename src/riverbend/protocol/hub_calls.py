@@ -40,6 +40,8 @@ CopyState = Literal["new", "confirmed", "rebooted", "lost"]
 CancellationCause = Literal["rejected", "withdrawn"]
 PublicationId = Annotated[str, msgspec.Meta(max_length=64)]
 Digest = Annotated[bytes, msgspec.Meta(max_length=32)]
+# The generation of an attempt at a run, and the index of one of its datasets.
+PartialKey = tuple[Count, Count]
 # The decline of an owner that has recovered a run's debit from a receipt, without its value.
 RESTORED_REASON = "restored"
 # The decline of a run with OpenRun.follows_loss, whose lost closure would exclude the owner.
@@ -129,6 +131,8 @@ class RunStatus(msgspec.Struct, frozen=True, array_like=True):
     loss_digest: Digest = b""
     # In the reply to SubmitRun, if the run is not admitted. Only run is then valid besides.
     ballot: BallotStatus | None = None
+    # The only valid field of an interim reply to GetRunStatus: accepted, encoded, signed partials.
+    early_partials: list[tuple[PartialKey, bytes]] = []
 
 
 class RunRow(msgspec.Struct, frozen=True, array_like=True):
@@ -343,6 +347,10 @@ class GetRunStatus(Call[RunStatus], frozen=True):
     generation: Count | None = None
     # True allows RunStatus.is_provisional, which also ends a wait.
     accepts_provisional: bool = False
+    # True sends partials in interim replies during the wait. The final reply omits those, and
+    # known_partials.
+    streams_partials: bool = False
+    known_partials: Annotated[list[PartialKey], msgspec.Meta(max_length=MAX_PAGE_SIZE)] = []
 
 
 class RunPage(msgspec.Struct, frozen=True, array_like=True):

@@ -15,8 +15,12 @@ from typing import Literal
 import msgspec
 
 Step = Literal[
-    # At the hub: a submission has arrived; it is committed; the run's result is ready to be sent.
+    # At the hub: a submission has arrived; it is valid; the replica has it; it has passed admission
+    # control; it is committed; the run's result is ready to be sent.
     "received",
+    "checked",
+    "forwarded",
+    "reserved",
     "admitted",
     "closed",
     # At a gateway: a pull's reply has the run; an envelope has arrived; its blob is synced; its

@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import functools
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -11,6 +12,7 @@ from riverbend.hub.admission import MAX_WAITED_SHARE
 from riverbend.hub.batching import Batcher
 from riverbend.hub.blobs.archive_items import decode_record
 from riverbend.hub.blobs.store import BlobStore
+from riverbend.hub.gateway.early_partials import EarlyPartialSender
 from riverbend.hub.gateway.requests import RequestCache
 from riverbend.hub.gateway.results import ResultReader
 from riverbend.hub.gateway.throttle import SubmissionThrottle
@@ -18,7 +20,7 @@ from riverbend.hub.link import ReplicaLink, decode_errors
 from riverbend.hub.messages import FoundRun
 from riverbend.hub.state.commands import Admission
 from riverbend.hub.state.run import Phase, Run
-from riverbend.node.service import LargeReply
+from riverbend.node.service import LargeReply, StreamedReply
 from riverbend.node.waiters import Waiters
 from riverbend.protocol import hub_calls
 from riverbend.protocol.ballots import BallotStatus
@@ -92,6 +94,7 @@ class RunApi:
         # The watched runs that have a provisional result, and the calls that would accept one.
         self._stalled_run_ids: set[str] = set()
         self._provisional_waiters = Waiters()
+        self._early_partials = EarlyPartialSender(link, store)
         self._preferred_address = ""
         link.handlers[messages.Feed].append(self._handle_feed)
         link.handlers[messages.StoreMap].append(self._forget_locations)
@@ -124,6 +127,7 @@ class RunApi:
     def _end_watch(self, run_id: str) -> None:
         self._watched_runs.pop(run_id, None)
         self._stalled_run_ids.discard(run_id)
+        self._early_partials.forget_run(run_id)
         self._waiters.notify_key(run_id)
         self._provisional_waiters.notify_key(run_id)
 
@@ -165,6 +169,7 @@ class RunApi:
             await self._link.call(
                 messages.RequireZcdp(document.compute_id(), document.datasets, call.is_key_new)
             )
+        record_step("checked", map(RunDocument.compute_id, [document]))
         ballot_number, delay_seconds = call.ballot_number, _MIN_REASSESSMENT_SECONDS
         while True:
             if ballot_number:
@@ -214,8 +219,23 @@ class RunApi:
         read = hub_calls.GetRunStatus(call.run_id, omits_partials=call.omits_partials)
         return await self._finish_read(caller, read, found, self._preferred_address)
 
-    async def get_status(self, caller: Identity, call: hub_calls.GetRunStatus) -> LargeReply:
-        """Answer GetRunStatus. Only a final run is served without the replica."""
+    async def get_status(
+        self, caller: Identity, call: hub_calls.GetRunStatus
+    ) -> LargeReply | StreamedReply:
+        """Answer GetRunStatus."""
+        read_status = functools.partial(self._read_status, caller, call)
+        if not call.streams_partials or call.omits_partials:
+            return await read_status()
+        is_final = call.run_id in self._final_runs
+        if not is_final and self._watched_runs.get(call.run_id) != caller.name:
+            # This refuses another researcher's run.
+            await self._read_run(caller, call.run_id)
+        send_replies = self._early_partials.send_replies
+        is_open = self._watched_runs.get(call.run_id) == caller.name
+        return StreamedReply(functools.partial(send_replies, caller, call, is_open, read_status))
+
+    async def _read_status(self, caller: Identity, call: hub_calls.GetRunStatus) -> LargeReply:
+        """Only a final run is served without the replica."""
         run_id = call.run_id
         if call.wait and run_id not in self._final_runs:
             if self._watched_runs.get(run_id) != caller.name:
@@ -289,6 +309,7 @@ class RunApi:
             self._watched_runs[run_id] = caller.name
         else:
             self._watched_runs.pop(run_id, None)
+            self._early_partials.forget_run(run_id)
         if found.is_stalled and run_id in self._watched_runs:
             self._stalled_run_ids.add(run_id)
         else:
