@@ -37,6 +37,7 @@ from riverbend.hub.gateway.reports import pack_input
 from riverbend.hub.node import HubNode
 from riverbend.hub.state import commands
 from riverbend.node.base import GC_THRESHOLDS, get_unix_milliseconds
+from riverbend.privacy.limits import PriceTerms
 from riverbend.protocol import hub_calls
 from riverbend.protocol.budgets import BudgetStatus, Policy
 from riverbend.protocol.calls import Call
@@ -151,7 +152,8 @@ class _Workload:
         signed = self._node.credentials.sign("run", encode(run))
         attempt_id = hub_calls.Attempt(self._node.state.generations.current).encode_id()
         admission = commands.Admission.from_document(signed, run, get_unix_milliseconds(), 0)
-        return replace(admission, attempt_id=attempt_id, is_key_new=True)
+        terms = PriceTerms(request_id, run.researcher, run.epsilon, run.datasets)
+        return replace(admission, attempt_id=attempt_id, is_key_new=True, terms=terms)
 
     def iterate_steps(
         self, run_count: int, runs_per_step: int, steps_per_report: int

@@ -99,6 +99,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Blobs that grow](appended-blobs.md)
 - [The hub's batch period](hub-batching.md)
 - [The hub's CPU time per run](hub-cost-per-run.md)
+- [Admission by cost](admission-by-cost.md)
 - [The hub's packed run path](packed-run-path.md)
 - [A year of history at the hub](hub-history.md)
 - [The hub's followers, verification and admissions](hub-followers.md)

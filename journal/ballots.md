@@ -25,6 +25,31 @@ and had collected about 20 bugs, six of them open.
 - **A vote waits for equal runs' verdicts.** Without that, a free repetition was refused in the milliseconds between the first run's result and its settlement.
 - **A failed call releases no hold.** Another call may share the fit. Only a fit that stops early releases its rounds.
 
+## Measurements
+
+Four hospitals on one busy machine, epsilon 0.1, no fault. Each cell has the complete runs, and the share of the charges that went to incomplete results.
+
+| Load | 0.5 | With ballots |
+|---|---|---|
+| 100 runs, budget for 100 | 100, 0% | 100, 0% |
+| 150 runs | 84, 16% | 100, 0% |
+| 300 runs | 35, 65% | 100, 0% |
+| 100 runs, one hospital exhausted | 0, 100% | All refused, nothing charged |
+
+90,120 runs at epsilon 0.001 within 20 s, against three budgets of 10, gave 9,999 complete runs and no incomplete one. The others were refused by a vote.
+
+The best of seven loops over the state machine's own functions, in thread CPU time, for a run of 12 hospitals:
+
+| Path | µs |
+|---|--:|
+| The sum of epsilons decides: basic accountant, and no cap is near | 6, and 2 for each report |
+| Totals by request and researcher are needed | 109 |
+| The same for a paced run under zCDP | 273 |
+
+In `benchmarks.hub_thread` the first path was within the noise of 100 µs. The others need no further commit either, but at over 1,000 runs a second they would need a similar shortcut.
+
+`tests/simulation/ballot_campaign.py` found one bug: a run for `"all"` was admitted although a hospital had been removed after its vote. Its checker detects twelve deliberate bugs.
+
 ## Rejected
 
 - **Reported balances alone.** A whole burst sees the same balance.

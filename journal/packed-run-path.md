@@ -130,7 +130,7 @@ envelopes waits for their blob too. In simulated time a lone run takes 132 ms wi
 
 ## Room for votes and costs
 
-None of this is built. Each record is an array whose later fields have defaults, so it changes no stored run.
+This was the plan; [ballots](ballots.md) and [admission by cost](admission-by-cost.md) have what was built. Each record is an array whose later fields have defaults, so it changes no stored run.
 
 | Need | Field | Rule |
 |---|---|---|

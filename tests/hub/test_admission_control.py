@@ -145,6 +145,14 @@ def test_a_large_burst_that_fits_has_no_refusal_despite_a_slow_start(run_seconds
     assert not hub.refusal_waits and len(hub.waits) == 5000 and max(hub.waits) < 20
 
 
+def test_the_latency_of_the_first_answers_is_not_taken_for_slowness():
+    hub = Hub(run_seconds=0.0042)
+    hub.advance_time(0.8, 2500, speed=0)
+    hub.advance_time(1.2, 2500)
+    hub.advance_time(25)
+    assert not hub.refusal_waits and 19 < max(hub.waits) < 23
+
+
 @pytest.mark.parametrize("error_factor", [0.25, 1, 3])
 @pytest.mark.parametrize("run_seconds", [0.01, 0.05, 0.3])
 def test_a_flood_makes_no_run_late_and_is_soon_refused_at_once(run_seconds, error_factor):
@@ -161,7 +169,7 @@ def test_costly_runs_are_refused_at_once(run_seconds):
     hub = Hub(run_seconds)
     hub.advance_time(1, 100)
     hub.advance_time(30)
-    assert 12 < max(hub.waits) < 21 and len(hub.waits) + len(hub.refusal_waits) == 100
+    assert 12 < max(hub.waits) < 22.5 and len(hub.waits) + len(hub.refusal_waits) == 100
     assert {wait for _, wait in hub.refusal_waits} == {0}
 
 
@@ -169,18 +177,18 @@ def test_a_slow_owner_refuses_only_the_runs_that_it_would_make_late():
     hub = Hub(run_seconds=0.03, reported_seconds=0.001)
     hub.add_runs(1000)
     assert isinstance(hub.assess_run(), Undecided)
-    hub.advance_time(3)
+    hub.advance_time(3.04)
     refusal = hub.assess_run()
     assert "a needs about 27 s" in str(refusal)
     assert hub.assess_run(deadline_seconds=40) is hub.assess_run(owners="b") is None
-    assert refusal.retry_after_seconds == pytest.approx(6, abs=0.3)
+    assert refusal.retry_after_seconds == pytest.approx(4.5, abs=0.3)
 
 
 def test_refused_runs_that_return_at_their_retry_times_are_admitted():
     hub = Hub(run_seconds=0.03)
     hub.add_runs(900)
     hub.assess_run()
-    hub.advance_time(2.5)
+    hub.advance_time(3.1)
     retry_times = [hub.now + hub.assess_run().retry_after_seconds for _ in range(200)]
     for retry_time in retry_times:
         hub.advance_time(retry_time + 0.2 - hub.now)

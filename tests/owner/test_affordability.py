@@ -173,7 +173,9 @@ def test_runs_that_the_hub_admits_together_are_debited_in_any_order(seed):
             epsilon = min(max(int(limit * share), 1), 5 * UNIT)
             terms = RequestPrices(pricing.request).build_plain_terms(*key, epsilon, ())
             charge = limits.compute_charge(terms, epsilon)
-            if not limits.find_exceeded_limit(terms, [charge], others):
+            is_plain = not (terms.is_paced or terms.is_library)
+            is_plain &= others.total + epsilon <= limits.plain_limit
+            if is_plain or not limits.find_exceeded_limit(terms, [charge], others):
                 others.add_charge(terms, charge)
                 admitted.append((*key, epsilon))
             elif limits.find_exceeded_limit(terms, [charge], OpenCharges(), is_best_case=True):

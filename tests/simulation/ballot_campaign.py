@@ -18,6 +18,7 @@ from riverbend.inference.newton import plan_round
 from riverbend.model.design import FIT_ID, FIT_ROUND, build_design, split_epsilon
 from riverbend.model.request_file import load_request_draft
 from riverbend.model.statistic import encode_parameters
+from riverbend.privacy import pacing
 from riverbend.protocol import hub_calls
 from riverbend.protocol.ballots import ALL_CONTRIBUTORS, DEFAULT_CONTRIBUTORS
 from riverbend.protocol.closures import DELIVERED
@@ -36,6 +37,7 @@ from tests.simulation.staff_workload import BUDGET
 
 RARE_PATHS = (
     "answer without an excuse",
+    "blocked run",
     "excused decline",
     "fit finished",
     "free quote",
@@ -83,6 +85,10 @@ class BallotWorkload(NetworkWorkload):
             caps = ("request_cap", "researcher_cap", "library_cap")
             changes = {name: choose([None, None, 3 * self.epsilon, BUDGET // 2]) for name in caps}
             await self.set_policy(owner, changes | {"paced_share": choose([None, 5 * 10**8])})
+        budgets = [await self.get_budget(owner) for owner in self._deployment.owners]
+        # A few runs at this epsilon lower the limit below it.
+        run_limits = filter(None, map(pacing.compute_run_limit, budgets))
+        paced_epsilon = min([self.epsilon, *(limit * 995 // 1000 for limit in run_limits)])
         self._epsilons = {}
         library = {"all_researchers": True, "collaborators": ()}
         for fields in ({}, {"shared": True}, {"paced": True}, library, None):
@@ -90,8 +96,7 @@ class BallotWorkload(NetworkWorkload):
             request_id = await self.submit_request(self._datasets, 1000, **code)
             for dataset in self._datasets:
                 await self.decide_request(request_id, dataset, "approve")
-            # A paced run may take a three-hundredth of a week's share.
-            self._epsilons[request_id] = BUDGET // 31_500 if "paced" in code else self.epsilon
+            self._epsilons[request_id] = paced_epsilon if "paced" in code else self.epsilon
         self._model_id = self._epsilons.popitem()[0]
 
     def _draw_min_contributors(self, datasets):
@@ -103,17 +108,26 @@ class BallotWorkload(NetworkWorkload):
         run_id, signed = run.compute_id(), researcher.credentials.sign("run", encode(run))
         self._checker.results.submission_times[run_id] = self._simulation.now
         call = hub_calls.SubmitRun(signed, is_key_new=True, min_contributors=min_contributors)
-        loss_count = self._checker.losses.counts["hub"]
+        loss_count, generation = self._checker.losses.counts["hub"], self._checker.hub.generation
         try:
             await researcher.call_for_run(run_id, call)
         except BallotRefusalError as refusal:
             self.ballots.check_refusal(refusal, total_epsilon)
             if loss_count == self._checker.losses.counts["hub"]:
                 self._refused_ids.append(run_id)
+                if self._simulation.draw_chance(0.3):
+                    self.start_operation(self._deliver_copy(researcher, call, generation))
             return None
         except ConflictError:
             return None
         return await researcher.wait_for_result(run_id)
+
+    async def _deliver_copy(self, researcher, call, generation):
+        """A hedge of a refused submission arrives late, and asks for less."""
+        await asyncio.sleep(self._random.expovariate(1))
+        attempt_id = hub_calls.Attempt(generation or 0).encode_id()
+        with contextlib.suppress(ConflictError):
+            await researcher.call_hub(replace(call, attempt_id=attempt_id, min_contributors=1))
 
     async def _submit_burst(self):
         choose = self._random.choice

@@ -106,12 +106,22 @@ class BallotChecker:
                     map(get_owner, [*price.charges, *(ballot.positions if ballot else ())])
                 )
                 assert owners == sorted(run.list_owners(PENDING)), "an open run is not counted"
+                for owner in map(get_owner, ballot.positions if ballot else ()):
+                    self._check_blocked_run(run_id, owner)
         for ballot in state.ballots.ballots.values():
             for dataset, position in ballot.positions.items():
                 expected[dataset] += sum(position.charges) * (not position.is_held)
         for dataset, account in state.prices.accounts.items():
             assert account.total == expected[dataset], "the total of a dataset is wrong"
             assert not account.counted or account.counted.total == account.total
+
+    def _check_blocked_run(self, run_id, owner):
+        self._path_counts["blocked run"] += 1
+        # A history that the hub has lost may have offered the run.
+        if not self._checker.losses.counts[HUB_GROUP]:
+            assert run_id not in self._checker.ledgers.models[owner].debits, (
+                "a blocked run was debited"
+            )
 
     def observe_ballot_end(self, ballot):
         """Called by every replica, before the checks of the entry that ends ballot."""

@@ -23,14 +23,14 @@ from riverbend.system.errors import OverloadedError
 MAX_WAITED_SHARE = 0.1
 # The expected time in an owner's queue may be the first share of a new run's deadline. A long queue
 # adds no throughput, so the second applies after _OVERLOAD_SECONDS of refusals without a gap.
-DEADLINE_SHARE, _OVERLOADED_DEADLINE_SHARE = 0.7, 0.3
+DEADLINE_SHARE, _OVERLOADED_DEADLINE_SHARE = 0.75, 0.3
 _OVERLOAD_SECONDS, _REFUSAL_GAP_SECONDS = 3.0, 2.0
 # A run behind fewer open runs and less work than these is admitted, whatever the speed.
 _SHORT_RUN_COUNT, _SHORT_WORK_SECONDS = 225, 2.0
 # Until the speed is known, so is a run behind this many runs and this share of its deadline.
 UNTIMED_RUN_COUNT, _UNTIMED_DEADLINE_SHARE = 900, 0.2
 # The speed is known once a backlog has lasted this long.
-_MEASUREMENT_SECONDS = 2.0
+_MEASUREMENT_SECONDS = 3.0
 # Too few runs of this cost finish in that time, so their owner is assumed to have this speed.
 _COSTLY_RUN_SECONDS, _ASSUMED_SPEED = 0.2, 0.8
 # A commit this slow shows that answers are queued at the hub, so that owners only seem slow.

@@ -41,7 +41,7 @@ class Backlog:
     )
     # The work that the owner has recently finished per second.
     speed: float = 0.0
-    # The same at the first count after the hub's last slow commit.
+    # The same at the first count with an answer, or after the hub's last slow commit.
     recovery: tuple[float, float] = (-math.inf, 0.0)
     # The first and the last refusal of a series, and when the owner has room for those runs.
     overload_time: float = math.inf
@@ -120,6 +120,8 @@ class Backlogs:
 
     def _measure_speed(self, owner: str, backlog: Backlog, now: float) -> None:
         inbox, answer_count = self._state.runs.inboxes[owner], self._state.answer_counts[owner]
+        # The time until the first answers is latency, and says nothing about the throughput.
+        is_starting = not backlog.finished_work
         if ended_costs := [cost for run_id, cost in backlog.costs.items() if run_id not in inbox]:
             # A run that has ended at its deadline is no finished work.
             answered_share = min((answer_count - backlog.answer_count) / len(ended_costs), 1)
@@ -130,7 +132,7 @@ class Backlogs:
         max_cost = max(ended_costs, default=math.inf)
         if is_long and backlog.finished_work - periods[-1][1] >= 4 * max_cost:
             periods.append((now, backlog.finished_work))
-        if backlog.recovery[0] < self.slow_commit_time:
+        if is_starting or backlog.recovery[0] < self.slow_commit_time:
             backlog.recovery = now, backlog.finished_work
         backlog.speed = max(
             (backlog.finished_work - work) / max(now - time, _MIN_MEASUREMENT_SECONDS)

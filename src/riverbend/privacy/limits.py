@@ -162,11 +162,20 @@ class Limits:
     def __init__(self, budget: BudgetStatus) -> None:
         self._budget, policy = budget, budget.policy
         self._remaining = charges.compute_remaining(budget)
-        caps = (policy.request_cap, policy.researcher_cap, policy.paced_share or None)
-        is_plain = policy.accountant == "basic" and caps == (None,) * 3 and not policy.named_caps
-        # Runs outside a library fit if their epsilons sum to at most this. It is -1 if that does
-        # not follow from the sum alone.
-        self.plain_limit = self._remaining if is_plain and not budget.needs_confirmation else -1
+        # Runs that are neither paced nor of a library fit if their epsilons sum to at most this,
+        # whoever submits them. It is negative if that does not follow from the sum alone.
+        self.plain_limit = -1
+        if policy.accountant == "basic" and not budget.needs_confirmation:
+            self.plain_limit = self._remaining - pacing.compute_paced_remaining(budget)
+            researcher_caps = policy.researcher_cap, *(policy.named_caps or {}).values()
+            for scope, caps in (
+                ("request", (policy.request_cap,)),
+                ("researcher", researcher_caps),
+            ):
+                for cap in caps:
+                    if cap is not None:
+                        usage = max((budget.cap_usage or {}).get(scope, {}).values(), default=0)
+                        self.plain_limit = min(self.plain_limit, cap - usage)
 
     def has_pace(self) -> bool:
         """Tell whether the budget has a paced share."""

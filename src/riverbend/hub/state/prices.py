@@ -126,7 +126,7 @@ class PriceTable:
 
     def fits_plainly(self, run_id: str, terms: PriceTerms) -> bool:
         """The normal path. After True, the run fits everywhere at a charge of its epsilon."""
-        if terms.is_library or terms.later_rounds or run_id in self.hold_ids:
+        if terms.is_paced or terms.is_library or terms.later_rounds or run_id in self.hold_ids:
             return False
         accounts, epsilon = self.accounts, terms.epsilon
         for dataset in terms.datasets:

@@ -1,0 +1,39 @@
+# Admission by cost
+
+## Problem
+
+The hub admitted 225 open runs per hospital whatever they cost, and priced the rest at the queue's mean. Of 100 runs over pairs, 77 were admitted and late, each at other hospitals, and 18% of the
+charges were wasted. At the other end, Tenfold had 52 to 60% of its runs refused although the admitted ones took 11 to 20 s of their 30: the limits were 40% of the deadline, and 15% after one refusal.
+
+## Design
+
+[The hub](../docs/hub.md#admission) has the rules. A backlog is now a sum of reported costs, and the measured speed is in those units. So a wrong estimate is corrected by one factor, and a mix of
+cheap and costly runs needs no mean.
+
+- **75% of the deadline, and 30% only after 3 s of refusals.** The drop at the first refusal is what turned a few refusals in Tenfold into thousands.
+- **A run that only the speed can decide waits for it.** A prior that was blended with the first answers admitted 63 s of work in a flood, by calculation, or else refused a burst with a slow start.
+  The price is that the refusals of a flood's first 3 s take up to that long.
+- **Costly runs do not wait,** since too few of them finish in that time. The first version held them, and refused after 2.3 s.
+- **Slow commits restart the measurement.** Without that, a burst of 15 s of work with a slow first 2 s had refusals in the model.
+- **The speed also counts from the first answers.** On 128 machines, a version that counted from the first run, with a limit of 70%, refused 19% of Tenfold. It expected 24 s of a hospital that ended after 16.
+  That hospital answered 135 runs a second in its first 2 s, 165 in 3 s and 180 overall, so the measurement now takes 3 s.
+- **The queue is first in, first out,** except that the researcher with over half of the work delays only herself. That follows the hospitals' virtual clocks.
+
+## What the first attempts showed
+
+The load was 20, 40 and 100 runs over pairs within 1 s, each on three of four hospitals. One run takes 7 s.
+
+| Version | Admitted | Late | Charges wasted |
+|---|--:|--:|--:|
+| 0.5 | All | Up to 77 | 18 to 52% |
+| 12 runs of a request may precede its first cost; the cost assumes all workers | 8 to 10 | 4 to 6 | 25% |
+| 3 may; a long round counts with the replicas that it leaves to others | 2 to 3 | 0 | 0% |
+
+The first cost arrived 0.45 s after the first run, since the statistic had no plan yet. Hospitals therefore also report a cost when they plan a new request, so that an ordinary first burst does not wait.
+
+## What remains
+
+- A long round counts as if only one replica could take it. That is up to twice too high for rounds of 0.4 to 4 s.
+- Runs that are free by reuse count at their full cost until the measured speed shows otherwise.
+- A run in a ballot counts toward its researcher's limit, but toward no backlog.
+- Other researchers' later runs can overtake a dominant researcher's admitted ones, and make those late.
