@@ -308,7 +308,9 @@ def _compare_values(predicate: str, left: Value, right: Value) -> Mask:
     elif left.is_uniform and not right.is_uniform:
         left = _clamp_beside(left, right)
     element, *operands = _unify_elements(left, right)
-    sign = "" if predicate == "eq" else "s" if min(left.low, right.low) < 0 else "u"
+    # Only AVX-512 compares unsigned integers in one instruction.
+    is_unsigned = max(left.high, right.high) >> get_bit_count(element) - 1 > 0 or element == "i1"
+    sign = "" if predicate == "eq" else "u" if is_unsigned else "s"
     return Mask(apply_operation(f"icmp {sign}{predicate}", element, *operands))
 
 

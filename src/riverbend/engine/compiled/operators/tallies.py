@@ -4,6 +4,7 @@ A table with few entries is updated by masked vector additions. Otherwise the ro
 into a queue, which is added to the table after the tile that fills it.
 """
 
+import functools
 from collections.abc import Sequence
 
 import numpy as np
@@ -147,7 +148,7 @@ class Tally:
         self._max_row_count, self._length = max_row_count, Counter(ZERO, function.entry)
         length, bits = self._length.read_count(), mask.pack_bits()
         for value in values:
-            is_narrow = function.instruction_set == "avx512" and value.high < 2**16
+            is_narrow = function.instruction_set != "portable" and value.high < 2**16
             element: Element = "i16" if is_narrow else "i32"
             size = get_bit_count(element) // 8
             queue = allocate_scratch((self._capacity + _PLANE_BITS) * size)
@@ -272,21 +273,32 @@ def _compress_lanes(operand: str, element: Element, bits: Scalar, address: str) 
             name = f"llvm.x86.avx512.mask.compress.v{width}{element}"
             piece = call_intrinsic(name, piece_type, 2, *arguments)
         elif function.instruction_set == "avx2":
-            function.declarations["shuffles"] = _SHUFFLE_TABLE
-            entry = compute_address("@shuffles", piece_bits, 8)
-            order = emit(f"load <8 x i8>, ptr {entry}, align 1", 0.5)
-            order = emit(f"zext <8 x i8> {order} to {piece_type}", 0.5)
-            arguments = (piece_type, piece), (piece_type, order)  # type: ignore[assignment]
-            piece = call_intrinsic("llvm.x86.avx2.permd", piece_type, 1, *arguments)
+            piece = _compress_piece(piece, element, piece_bits)
         append_line(f"store {piece_type} {piece}, ptr {address}, align 1", 2)
         address = compute_address(address, piece_bits.count_bits(), size)
 
 
-def _format_shuffle_table() -> str:
-    """For each mask of 8 lanes, the set lanes come first."""
-    lanes = (sorted(range(8), key=lambda lane: ~mask >> lane & 1) for mask in range(256))
-    text = "".join(f"\\{lane:02}" for order in lanes for lane in order)
-    return f'@shuffles = internal constant [2048 x i8] c"{text}"'
+def _compress_piece(piece: str, element: Element, bits: Scalar) -> str:
+    """Return 8 lanes, of which those whose bits are set come first, by an AVX2 permutation."""
+    byte_count, vector = 2 if element == "i16" else 1, f"<8 x {element}>"
+    name, order_type = f"shuffles{byte_count}", f"<{8 * byte_count} x i8>"
+    get_function().declarations[name] = _format_shuffle_table(name, byte_count)
+    entry = compute_address(f"@{name}", bits, 8 * byte_count)
+    order = emit(f"load {order_type}, ptr {entry}, align 1", 0.5)
+    if element == "i32":
+        order = emit(f"zext {order_type} {order} to {vector}", 0.5)
+        return call_intrinsic("llvm.x86.avx2.permd", vector, 1, (vector, piece), (vector, order))
+    source = order_type, emit(f"bitcast {vector} {piece} to {order_type}", 0)
+    piece = call_intrinsic("llvm.x86.ssse3.pshuf.b.128", order_type, 1, source, (order_type, order))
+    return emit(f"bitcast {order_type} {piece} to {vector}", 0)
 
 
-_SHUFFLE_TABLE = _format_shuffle_table()
+@functools.cache
+def _format_shuffle_table(name: str, byte_count: int) -> str:
+    """For each mask of 8 lanes, the set lanes come first. Each has byte_count indexes."""
+    orders = (sorted(range(8), key=lambda lane: ~mask >> lane & 1) for mask in range(256))
+    indexes = [
+        byte_count * lane + x for order in orders for lane in order for x in range(byte_count)
+    ]
+    text = "".join(f"\\{index:02x}" for index in indexes)
+    return f'@{name} = internal constant [{len(indexes)} x i8] c"{text}"'
