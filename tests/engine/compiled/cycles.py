@@ -16,18 +16,13 @@ from riverbend.engine.compiled.toolchain import compile_source, list_instruction
 
 @contextlib.contextmanager
 def _emit_counters():
-    add_cycles, flush_queue, numbers, is_flushing = (
-        function.add_cycles,
-        Tally.flush_queue,
-        itertools.count(),
-        [False],
-    )
+    add_cycles, numbers, is_paused = function.add_cycles, itertools.count(), [False]
 
     def add_executed_cycles(cycles):
         add_cycles(cycles)
         state = function.get_function()
         # The entry runs once for each call. A flush is counted for each row, as work on one lane.
-        if not cycles or state.lines is state.entry or is_flushing[0]:
+        if not cycles or state.lines is state.entry or is_paused[0]:
             return
         name, counter = f"%c{next(numbers)}", "@variable" if state.depends_on_values else "@fixed"
         ends_block = state.lines and str(state.lines[-1]).startswith("br i1")
@@ -37,15 +32,22 @@ def _emit_counters():
             f"store i64 {name}.sum, ptr {counter}",
         )
 
-    def flush_uncounted(*arguments):
-        is_flushing[0] = True
-        flush_queue(*arguments)
-        is_flushing[0] = False
+    def pause_counting(emit):
+        def emit_uncounted(*arguments):
+            is_paused[0] = True
+            result = emit(*arguments)
+            is_paused[0] = False
+            return result
+
+        return emit_uncounted
 
     with contextlib.ExitStack() as stack:
         for module in (function, control, scans, sorting):
             stack.enter_context(mock.patch.object(module, "add_cycles", add_executed_cycles))
-        stack.enter_context(mock.patch.object(Tally, "flush_queue", flush_uncounted))
+        for owner, name in ((Tally, "flush_queue"), (program, "_emit_driver")):
+            stack.enter_context(
+                mock.patch.object(owner, name, pause_counting(getattr(owner, name)))
+            )
         yield
 
 
@@ -54,19 +56,11 @@ class CountingProgram:
 
     def __init__(self, plan, domains, snapshot, instruction_set=None):
         instruction_set = instruction_set or list_instruction_sets()[0]
-        with _emit_counters(), mock.patch.object(program, "_emit_driver", self._skip_counters()):
+        with _emit_counters():
             self._program = program.emit_program(plan, domains, snapshot, instruction_set)
         source = f"{self._program.source}\n@fixed = global i64 0\n@variable = global i64 0"
         self._plan, self._object_code = plan, compile_source(source, instruction_set)
         self.statistic = self.load_statistic(snapshot)
-
-    @staticmethod
-    def _skip_counters(emit=program._emit_driver, add_cycles=function.add_cycles):
-        def emit_driver(declarations):
-            with mock.patch.object(function, "add_cycles", add_cycles):
-                return emit(declarations)
-
-        return emit_driver
 
     def load_statistic(self, snapshot):
         return CompiledStatistic(self._plan, snapshot, self._program, self._object_code)

@@ -116,7 +116,7 @@ def test_a_table_without_rows(tmp_path):
 
 
 def test_different_statistics_share_a_pass(snapshot, monkeypatch):
-    monkeypatch.setattr(passes, "SHARED_BLOCK_STEP_COUNT", 20)
+    monkeypatch.setattr(passes, "BLOCK_STEP_COUNT", 20)
     runs, expected = [], []
     for path in REQUEST_PATHS[::12]:
         plan, domains, _, batch = load_batch(path, snapshot)
@@ -143,7 +143,7 @@ def test_the_cpu_time_of_a_run_hides_the_real_time_of_heavy_tiles(uneven_snapsho
     def measure_runs(call_seconds):
         def scan_blocks(*arguments):
             clock[0] += call_seconds
-            driver(*arguments)
+            return driver(*arguments)
 
         for statistic in statistics:
             statistic.scan_blocks = scan_blocks
@@ -186,12 +186,28 @@ def test_no_row_decides_how_often_python_calls_the_kernels(run_count, tmp_path, 
         passes.scan_batches([passes.BoundBatch(statistic, [{}]) for _ in range(run_count)], True)
         return statistic.scan_blocks.call_count
 
-    monkeypatch.setattr(passes, "SHARED_BLOCK_STEP_COUNT", 2)
+    monkeypatch.setattr(passes, "BLOCK_STEP_COUNT", 2)
     assert count_calls([]) == count_calls(["U07.1"]) == count_calls(["U07.1"] * 500)
 
 
+@pytest.mark.parametrize("limit", ["max_cpu_seconds", "deadline"])
+def test_padding_ends_at_a_limit_whenever_it_starts(limit, uneven_snapshot, monkeypatch):
+    def read_clock():
+        clock[0] += 1e-6
+        return clock[0]
+
+    statistic, clock = compile_here(compile_sql(SEARCH_SQL), {}, uneven_snapshot), [0.0]
+    monkeypatch.setattr(passes, "time", mock.Mock(thread_time=read_clock, monotonic=read_clock))
+    morsels = [Morsel(index, "heavy") for index in range(len(uneven_snapshot.segments))]
+    for seconds in (0, 1e-5, 1e-4, 0.003):
+        clock[0], run = 0.0, passes.BoundRun(statistic, {}, passes.ScanMeter(**{limit: seconds}))
+        passes.scan_morsels([run], morsels, pads_heavy_tiles=True)
+        assert run.meter.is_exhausted()
+        assert seconds <= clock[0] < seconds + 2 * passes.HEAVY_OVERHEAD_SECONDS
+
+
 def test_a_batch_past_its_limit_leaves_the_pass_to_the_others(snapshot, monkeypatch):
-    monkeypatch.setattr(passes, "SHARED_BLOCK_STEP_COUNT", 20)
+    monkeypatch.setattr(passes, "BLOCK_STEP_COUNT", 20)
     statistic = compile_here(compile_sql("SELECT count(*) FROM visits"), {}, snapshot)
     meters = passes.ScanMeter(1e-9), passes.ScanMeter(), passes.ScanMeter(deadline=0)
     batches = [passes.BoundBatch(statistic, [{}], meter=meter) for meter in meters]

@@ -19,7 +19,7 @@ from riverbend.storage.tiles.tile_set import LANE_COUNT, HeavyCapacity
 # first share of the time, and code that values can skip takes the second share of its count.
 _INDEX_SHARE, _VARIABLE_SHARE, _STEP_SECONDS, _FITTED_CYCLE_SECONDS = 0.27, 0.26, 3.4e-9, 7.3e-11
 _SEGMENT_STEP_COUNT, _POOL_STEP_COUNT = 1 << 18, 40_000
-_DriverType = ctypes.CFUNCTYPE(None, *[ctypes.c_int64] * 4)
+_DriverType = ctypes.CFUNCTYPE(*[ctypes.c_int64] * 6)
 
 
 class LoadedProgram:

@@ -29,12 +29,8 @@ from riverbend.storage.tiles.tile_set import SEEDS_NAME, TileSet
 from riverbend.system.caches import LruCache
 
 # A block has about this many steps, which stay in the second-level cache.
-SHARED_BLOCK_STEP_COUNT = 512
-# A piece of a morsel takes about as long as this many runs on all of it.
-_PIECE_RUN_COUNT = 2
-# The one block of a lone run has all steps.
-_MAX_STEP_COUNT = 1 << 30
-_MAX_BLOCK_LIST_COUNT, _MAX_ARRAY_LIST_COUNT = 1024, 256
+BLOCK_STEP_COUNT = 512
+_MAX_BLOCK_LIST_COUNT, _MAX_ARRAY_LIST_COUNT = 8192, 256
 # The most time that Python takes for the blocks of a heavy morsel.
 HEAVY_OVERHEAD_SECONDS = 5e-5
 _thread_state = threading.local()
@@ -105,10 +101,15 @@ class ScanMeter:
     # On the monotonic clock.
     deadline: float = math.inf
     cpu_seconds: float = 0.0
+    is_interrupted: bool = False
+
+    def get_remaining_seconds(self, now: float) -> float:
+        """Return the least time after now in which a limit can be reached."""
+        return max(min(self.max_cpu_seconds - self.cpu_seconds, self.deadline - now), 0)
 
     def is_exhausted(self) -> bool:
         """Tell whether the runs' totals may be incomplete."""
-        return self.cpu_seconds >= self.max_cpu_seconds or time.monotonic() >= self.deadline
+        return self.is_interrupted or not self.get_remaining_seconds(time.monotonic())
 
 
 class BoundRun:
@@ -193,20 +194,21 @@ def _get_array_list(snapshot: Snapshot, tile_set: TileSet, kernel: Kernel) -> tu
 
 
 def _get_blocks(
-    snapshot: Snapshot, tile_set: TileSet, partition: Partition, morsel: Morsel, step_count: int
+    snapshot: Snapshot, tile_set: TileSet, partition: Partition, morsel: Morsel
 ) -> NDArray[np.int64]:
-    cache, key = _get_caches(snapshot).block_lists, (partition, morsel, step_count)
+    cache, key = _get_caches(snapshot).block_lists, (partition, morsel)
     if not (entry := cache.find_value(key)):
         # Without tiles the kernels are still called, so that a first patient does not add that.
-        blocks = list_blocks(tile_set, partition, morsel, step_count) or [(0, 0)]
+        blocks = list_blocks(tile_set, partition, morsel, BLOCK_STEP_COUNT) or [(0, 0)]
         entry = cache.store_value(key, (np.array(blocks, np.int64),))
     return entry[0]
 
 
-def _describe_calls(
-    runs: Sequence[BoundRun], tile_set: TileSet, region: str
-) -> Sequence[tuple[BoundRun, tuple[int, ...], object]]:
-    """Return each call of scan_blocks, with its run and with an array that it refers to."""
+# Each call of scan_blocks, with its run and with an array that it refers to.
+_Calls = Sequence[tuple[BoundRun, tuple[int, ...], object]]
+
+
+def _describe_calls(runs: Sequence[BoundRun], tile_set: TileSet, region: str) -> _Calls:
     calls = []
     for run in runs:
         statistic, min_step_count = run.statistic, 0
@@ -219,36 +221,54 @@ def _describe_calls(
     return calls
 
 
-def _scan_morsel(runs: Sequence[BoundRun], morsel: Morsel, is_padded: bool) -> None:
-    """Add a morsel to runs, which have one snapshot and one partition."""
+def _call_driver(
+    runs: Sequence[BoundRun], calls: _Calls, blocks: NDArray[np.int64], end_time: float
+) -> tuple[int, list[int]]:
+    """Return how many blocks were scanned until end_time, and the nanoseconds of each call."""
+    table = np.array([fields for _, fields, _ in calls], np.int64)
+    arguments = _get_address(table), len(table), _get_address(blocks), len(blocks)
+    count = runs[0].statistic.scan_blocks(*arguments, int(min(end_time * 1e9, 2**62)))
+    return count, table[:, -1].tolist()
+
+
+def _scan_morsel(runs: Sequence[BoundRun], tile_set: TileSet, morsel: Morsel) -> None:
+    """Add a morsel to runs, which have one snapshot and one partition.
+
+    The driver returns to Python only when a run may have reached a limit, within one block of it.
+    """
     cpu_time = time.thread_time()
-    statistic, partition = runs[0].statistic, runs[0].partition
-    tile_set = statistic.snapshot.get_tile_set(morsel.segment_index, partition.layout)
-    calls = _describe_calls(runs, tile_set, morsel.region)
+    blocks = _get_blocks(runs[0].statistic.snapshot, tile_set, runs[0].partition, morsel)
+    while len(blocks) and (runs := [run for run in runs if not run.meter.is_exhausted()]):
+        calls, now = _describe_calls(runs, tile_set, morsel.region), time.monotonic()
+        end_time = now + min(run.meter.get_remaining_seconds(now) for run in runs)
+        count, durations = _call_driver(runs, calls, blocks, end_time)
+        cpu_time = _divide_cpu_time([run for run, _, _ in calls], durations, cpu_time)
+        blocks = blocks[count:]
+
+
+def _scan_padded_morsel(runs: Sequence[BoundRun], tile_set: TileSet, morsel: Morsel) -> None:
+    """Like _scan_morsel, but each run takes the time of the capacity, or else all that it has left.
+
+    So neither a run's CPU time nor the time of its interrupt shows the real time of heavy tiles.
+    """
+    cpu_time, end_time, partition = time.thread_time(), time.monotonic(), runs[0].partition
+    capacity, durations = tile_set.get_heavy_capacity(partition.number), list[float]()
+    for run in runs:
+        seconds = run.statistic.count_heavy_seconds(capacity)
+        durations.append(min(seconds, run.meter.get_remaining_seconds(end_time)))
+        run.meter.is_interrupted |= durations[-1] < seconds
+        run.meter.cpu_seconds += durations[-1]
+        end_time += durations[-1]
+    scanned = [run for run in runs if not run.meter.is_interrupted]
+    calls = _describe_calls(scanned, tile_set, morsel.region)
     # No row affects the time up to here.
-    start_time = time.thread_time() if is_padded else cpu_time
-    # The pieces of a run that is costly for each patient are short, and cost little beside her.
-    is_costly = any(not run.statistic.pads_heavy_tiles for run in runs)
-    step_count = SHARED_BLOCK_STEP_COUNT if runs[1:] or is_costly else _MAX_STEP_COUNT
-    blocks = _get_blocks(statistic.snapshot, tile_set, partition, morsel, step_count)
-    # Python runs between pieces, to check the limits. No row decides their number.
-    count = len(blocks) if is_costly else 1 if is_padded else -(-len(runs) // _PIECE_RUN_COUNT)
-    for index in range(count):
-        piece = blocks[len(blocks) * index // count : len(blocks) * (index + 1) // count]
-        if not (calls := [call for call in calls if not call[0].meter.is_exhausted()]):
-            break
-        table = np.array([fields for _, fields, _ in calls], np.int64)
-        statistic.scan_blocks(_get_address(table), len(table), _get_address(piece), len(piece))
-        # A run's share of a padded morsel must not show its real time.
-        if not is_padded:
-            cpu_time = _divide_cpu_time([x[0] for x in calls], table[:, -1].tolist(), cpu_time)
-    if is_padded:
-        capacity = tile_set.get_heavy_capacity(partition.number)
-        durations = [run.statistic.count_heavy_seconds(capacity) for run in runs]
-        end_time = start_time + sum(durations) + HEAVY_OVERHEAD_SECONDS * any(capacity)
-        while time.thread_time() < end_time:
-            pass
-        _divide_cpu_time(runs, durations, cpu_time)
+    end_cpu_time = time.thread_time() + sum(durations) + HEAVY_OVERHEAD_SECONDS * any(capacity)
+    if calls:
+        blocks = _get_blocks(runs[0].statistic.snapshot, tile_set, partition, morsel)
+        _call_driver(runs, calls, blocks, math.inf)
+    while time.thread_time() < end_cpu_time:
+        pass
+    _divide_cpu_time(runs, [1] * len(runs), cpu_time + sum(durations))
 
 
 def _divide_cpu_time(runs: Sequence[BoundRun], weights: Sequence[float], cpu_time: float) -> float:
@@ -272,9 +292,10 @@ def _scan_pairs(pairs: Iterable[tuple[BoundRun, Morsel]], pads_heavy_tiles: bool
         )
     sizes = (run.statistic.scratch_bytes for runs in groups.values() for run in runs)
     reserve_scratch(max(sizes, default=mmap.PAGESIZE))
-    for (_, _, morsel, is_padded), runs in groups.items():
+    for (snapshot, partition, morsel, is_padded), runs in groups.items():
         if remaining := [run for run in runs if not run.meter.is_exhausted()]:
-            _scan_morsel(remaining, morsel, is_padded)
+            tile_set = snapshot.get_tile_set(morsel.segment_index, partition.layout)
+            (_scan_padded_morsel if is_padded else _scan_morsel)(remaining, tile_set, morsel)
 
 
 def scan_morsels(

@@ -18,6 +18,7 @@ from riverbend.engine.compiled.ir.control import (
     compute_address,
     load_scalar,
     loop_over,
+    loop_until_exit,
     store_scalar,
 )
 from riverbend.engine.compiled.ir.function import (
@@ -198,14 +199,20 @@ def _emit_driver(declarations: dict[str, str]) -> str:
     """Return the function that gives each block of tiles to each of some calls in turn.
 
     A call is a kernel's address, all its arguments but the last two, which are a block, and the
-    nanoseconds that it has taken.
+    nanoseconds that it has taken. It returns the number of blocks, of which it takes at least one,
+    and no more once the monotonic clock has reached %end_time.
     """
     function = Function("portable", 1, 0)
     function.declarations = declarations
     with activate_function(function):
         buffer = emit_effect("alloca [2 x i64]", 0)
         last_time = Counter(_read_clock(buffer))
-        with loop_over(Scalar("%block_count"), 0) as block:
+        block_index = Counter()
+        with loop_until_exit(0) as loop:
+            block = block_index.read_count()
+            is_in_time = (last_time.read_count() < Scalar("%end_time")) | block.equals(0)
+            loop.exit_unless((block < Scalar("%block_count")) & is_in_time)
+            block_index.write_count(block + 1)
             tiles = [load_scalar(compute_address("%blocks", block * 2 + x, 8)) for x in (0, 1)]
             with loop_over(Scalar("%call_count"), 0) as call:
                 indexes = (call * _CALL_FIELD_COUNT + x for x in range(_CALL_FIELD_COUNT))
@@ -217,10 +224,9 @@ def _emit_driver(declarations: dict[str, str]) -> str:
                 now = _read_clock(buffer)
                 store_scalar(load_scalar(duration) + now - last_time.read_count(), duration)
                 last_time.write_count(now)
-    header = (
-        f"define void @{DRIVER_NAME}(ptr %calls, i64 %call_count, ptr %blocks, i64 %block_count)"
-    )
-    return f"{header} #0 {{\n{function.render_body()}\nret void\n}}"
+        append_line(f"ret i64 {block_index.read_count()}")
+    parameters = "ptr %calls, i64 %call_count, ptr %blocks, i64 %block_count, i64 %end_time"
+    return f"define i64 @{DRIVER_NAME}({parameters}) #0 {{\n{function.render_body()}\n}}"
 
 
 def _count_heavy_seconds(middle: Kernel, top: Kernel) -> float:
