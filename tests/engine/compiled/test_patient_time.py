@@ -73,9 +73,10 @@ def test_one_patient_adds_at_most_the_counted_time(name, neighbours):
     def measure_seconds(snapshot):
         return [sum(program.measure_seconds(snapshot, parameters, x)) for x in ("light", "heavy")]
 
-    base_seconds, _ = measure_seconds(neighbours[0])
+    base_seconds, call_seconds = measure_seconds(neighbours[0])
     for row_count, snapshot in zip(ROW_COUNTS, neighbours[1:], strict=True):
         light_seconds, heavy_seconds = measure_seconds(snapshot)
+        heavy_seconds -= call_seconds
         if row_count <= 128:
             assert heavy_seconds == 0 <= light_seconds - base_seconds
             light_bound = compiled.kernels[0].count_patient_seconds()
