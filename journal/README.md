@@ -101,6 +101,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [The hub's CPU time per run](hub-cost-per-run.md)
 - [Admission by cost](admission-by-cost.md)
 - [The hub's packed run path](packed-run-path.md)
+- [A run's time outside the workers](run-latency.md)
 - [A year of history at the hub](hub-history.md)
 - [The hub's followers, verification and admissions](hub-followers.md)
 - [Scaling the hub out](hub-scale-out.md)

@@ -24,3 +24,13 @@ async def test_a_large_run_is_archived_alone(
     api = MaintenanceApi(mock.Mock(), state, mock.Mock(), mock.Mock(), archive_run_count=1)
     plan = await api._plan_archive(None, None)
     assert (plan.runs, len(plan.receipts)) == (runs[:expected_run_count], expected_receipt_count)
+
+
+async def test_an_archive_waits_for_the_last_runs_of_a_burst():
+    state = mock.MagicMock()
+    state.runs.count_archivable_runs.return_value = 1
+    state.receipts.count_recent.return_value = 0
+    api = MaintenanceApi(mock.Mock(), state, mock.Mock(), mock.Mock(), archive_run_count=1)
+    for open_count, is_due in [(3, True), (50, False), (3, False), (0, True)]:
+        state.runs.running = range(open_count)
+        assert api._is_archive_due() == is_due

@@ -1,6 +1,8 @@
 """The calls that a replica's maintenance process makes to it."""
 
+import asyncio
 import logging
+import math
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -23,6 +25,8 @@ _RECEIPTS_PER_RUN = 4
 # An archive copies every partial again and stalls the replicas. So while this many runs are open,
 # it waits for a backlog of this many archives.
 _BUSY_RUN_COUNT, _MAX_DEFERRED_ARCHIVE_COUNT = 50, 30
+# The last runs of a burst are its slowest, so it waits for them too, for up to this long.
+_BURST_TAIL_SECONDS = 5.0
 
 
 class MaintenanceApi:
@@ -45,6 +49,7 @@ class MaintenanceApi:
         self._proposer = proposer
         self._commit_command = commit_command
         self._run_count = archive_run_count
+        self._busy_time = -math.inf
 
     def register_calls(self, service: Service) -> None:
         """Let service answer the maintenance process."""
@@ -88,7 +93,10 @@ class MaintenanceApi:
             _logger.error("no machine has a blob", extra={"blob": f"{call.blob_id:016x}"})
 
     def _is_archive_due(self) -> bool:
-        is_busy = len(self._state.runs.running) >= _BUSY_RUN_COUNT
+        open_count, now = len(self._state.runs.running), asyncio.get_running_loop().time()
+        if open_count >= _BUSY_RUN_COUNT:
+            self._busy_time = now
+        is_busy = open_count and now < self._busy_time + _BURST_TAIL_SECONDS
         run_count = self._run_count * (_MAX_DEFERRED_ARCHIVE_COUNT if is_busy else 1)
         return self._replica.is_leader and (
             self._state.runs.count_archivable_runs(run_count) >= run_count
