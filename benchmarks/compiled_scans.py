@@ -71,7 +71,7 @@ def load_cases(directory: Path, snapshot: Snapshot, options: argparse.Namespace)
 
 
 def measure_case(case: Case, timer: Timer, options: argparse.Namespace) -> list[float]:
-    """Return the mean CPU seconds of a lone run in the interpreter and in compiled code."""
+    """Return the mean CPU seconds of a lone run: interpreted, compiled, and also padded."""
     generator, durations = random.Random(f"{options.seed} {case.name}"), []
     for _ in range(options.runs):
         parameters = draw_parameters(case.statistic, generator)
@@ -79,9 +79,9 @@ def measure_case(case: Case, timer: Timer, options: argparse.Namespace) -> list[
         # This also derives the tiles that the run reads.
         if not np.array_equal(*(execute(parameters) for execute in executors)):
             raise SystemExit(f"{case.name} has different values with {parameters}")
-        durations.append(
-            [timer.measure_seconds(functools.partial(x, parameters)) for x in executors]
-        )
+        functions = [functools.partial(execute, parameters) for execute in executors]
+        functions.append(functools.partial(case.compiled.execute_batch, [parameters], 0, 1, True))
+        durations.append(list(map(timer.measure_seconds, functions)))
     return list(np.mean(durations, 0))
 
 
@@ -132,12 +132,12 @@ def run_benchmark(snapshot: Snapshot, options: argparse.Namespace) -> None:
     print(describe_hardware(snapshot.directory))
     print(f"{snapshot.row_count:,} rows, {options.instruction_set}")
     for directory in options.directories:
-        print(f"{directory!s:36} interpreted ms, compiled ms, compilation s, old p and p in us")
+        print(f"{directory!s:36} ms: interpreted, compiled, padded; compiler s; old p, p in us")
         cases, rows = list(load_cases(directory, snapshot, options)), []
         for case in cases:
-            old, new = measure_case(case, timer, options)
+            durations = [seconds * 1e3 for seconds in measure_case(case, timer, options)]
             limits = case.compiled.plan.patient_seconds, case.compiled.count_scan_seconds()
-            rows.append([old * 1e3, new * 1e3, case.compile_seconds, *(x * 1e6 for x in limits)])
+            rows.append([*durations, case.compile_seconds, *(x * 1e6 for x in limits)])
             print(f"{case.name:36}", *(f"{item:9.2f}" for item in rows[-1]), flush=True)
         for summarize in (statistics.mean, statistics.median, max):
             columns = (summarize(column) for column in zip(*rows, strict=True))
