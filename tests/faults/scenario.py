@@ -15,6 +15,7 @@ import msgspec
 
 from riverbend.deploy.addresses import choose_addresses
 from riverbend.deploy.provisioning import ClusterSettings
+from riverbend.model.epsilon import to_decimal
 from riverbend.protocol.documents import get_owner
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.system.configuration import HUB_GROUP
@@ -30,6 +31,8 @@ CORE_COUNT = len(os.sched_getaffinity(0))
 RUNS_PER_SECOND = 20 if CORE_COUNT >= 8 else 5
 # Longer than any fault of a test, so that no healthy or recovering owner may be excluded.
 LONG_DEADLINE_SECONDS = 120
+# The least escrow window is a hundredth of the budget, and so starts at six runs.
+_RENEWED_RUN_COUNT = 600
 _DEFAULT_SETTINGS = {"hospital_count": 2, "researcher_count": 3, "budget": 1_000_000}
 _REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 
@@ -42,10 +45,29 @@ class Scenario:
         self.cluster, self.workload, self.faults = cluster, workload, faults
         self.recorder, self.datasets = workload.recorder, workload.datasets
         self.report = None
+        self.renewal_tasks = []
 
     async def set_escrow_allowance(self, dataset, allowance):
         client = self.recorder.get_client(self.recorder.get_data_owner(dataset))
         await client.set_policy(dataset, escrow_allowance=allowance)
+
+    async def keep_escrow_window_small(self, dataset):
+        """Let a few runs fill the window, by renewing a budget that the load cannot exhaust."""
+
+        async def renew_budget():
+            if (read := await self.recorder.read_budget(dataset)).view:
+                remaining = self.workload.epsilon * _RENEWED_RUN_COUNT
+                limit = to_decimal(read.view.spent + read.reserved) + remaining
+                await self.recorder.set_budget(dataset, limit)
+
+        async def repeat_renewal():
+            while True:
+                await asyncio.sleep(1)
+                await renew_budget()
+
+        await self.set_escrow_allowance(dataset, 0)
+        await renew_budget()
+        self.renewal_tasks.append(self.workload.start_task(repeat_renewal()))
 
     async def complete_runs(self, request_id, run_count=5, datasets=None):
         """Execute new runs, and assert that every owner contributes to them."""
@@ -193,6 +215,8 @@ async def run_scenario(
         monitor_task = asyncio.create_task(faults.monitor.record_recoveries())
         try:
             yield scenario
+            for task in scenario.renewal_tasks:
+                task.cancel()
             await faults.repair_all()
             is_finished = await workload.finish(RECOVERY_TIMEOUT_SECONDS)
             if monitor_task.done():

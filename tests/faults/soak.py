@@ -224,7 +224,7 @@ async def run_soak(
         faults, workload = scenario.faults, scenario.workload
         groups = [GroupFaults(faults, g, seed) for g in (HUB_GROUP, *scenario.cluster.hospitals)]
         if not has_default_policies:
-            await scenario.set_escrow_allowance(scenario.datasets[0], 0)
+            await scenario.keep_escrow_window_small(scenario.datasets[0])
         end_time = time.monotonic() + duration_seconds
         async with workload.generate_load(runs_per_second, has_races=True):
             budget_task = workload.start_task(

@@ -87,7 +87,7 @@ async def run_storage_soak(
 ):
     """Return the report of a soak, in which no hospital may be excluded from a run."""
     async with run_scenario(directory, seed=seed, **fields) as scenario:
-        await scenario.set_escrow_allowance(scenario.datasets[0], 0)
+        await scenario.keep_escrow_window_small(scenario.datasets[0])
         names = (HUB_GROUP, *scenario.cluster.hospitals)
         groups = [StorageFaults(scenario.faults, name, seed) for name in names]
         end_time = time.monotonic() + duration_seconds

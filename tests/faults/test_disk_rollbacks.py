@@ -86,11 +86,12 @@ async def test_a_restored_hospital_recovers_debits_policy_and_revocations(tmp_pa
     assert scenario.report.counts["Exclusion budget_exhausted"] == 15
 
 
-@pytest.mark.parametrize("escrow_allowance", ["default", 0], ids=["window", "no_window"])
-async def test_a_hospital_is_restored_with_claims_in_flight(tmp_path, escrow_allowance):
+@pytest.mark.parametrize("is_window_small", [False, True], ids=["window", "least_window"])
+async def test_a_hospital_is_restored_with_claims_in_flight(tmp_path, is_window_small):
     async with run_scenario(tmp_path) as scenario:
         workload, faults = scenario.workload, scenario.faults
-        await scenario.set_escrow_allowance(scenario.datasets[0], escrow_allowance)
+        if is_window_small:
+            await scenario.keep_escrow_window_small(scenario.datasets[0])
         async with workload.generate_load(RUNS_PER_SECOND) as request_id:
             backup_paths = await create_backups(faults)
             await scenario.complete_runs(request_id)

@@ -100,6 +100,9 @@ async def test_an_owner_that_goes_silent_after_its_claim_delays_no_run(tmp_path,
         workload, faults = scenario.workload, scenario.faults
         names = faults.list_nodes(PAUSED)
         await scenario.set_escrow_allowance(scenario.datasets[0], escrow_allowance)
+        if escrow_allowance == 0:
+            # The least window then holds one run.
+            await scenario.recorder.set_budget(scenario.datasets[0], 100 * workload.epsilon)
         request_id = await workload.integrate_request()
         await scenario.complete_runs(request_id)
         for name in names:

@@ -12,7 +12,7 @@ SYNC_DELAY_SECONDS = 0.1
 async def test_power_loss_of_a_group_and_of_the_network_loses_nothing(tmp_path):
     async with run_scenario(tmp_path) as scenario:
         workload, faults = scenario.workload, scenario.faults
-        await scenario.set_escrow_allowance(scenario.datasets[1], 0)
+        await scenario.keep_escrow_window_small(scenario.datasets[1])
         groups = [faults.list_nodes(group) for group in ("hospital-01", "hospital-02", "hub")]
         dropped_write_count = 0
         async with workload.generate_load(RUNS_PER_SECOND, has_races=True) as request_id:
