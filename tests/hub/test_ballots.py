@@ -14,6 +14,7 @@ from riverbend.model.request_file import load_request_draft
 from riverbend.model.statistic import encode_parameters
 from riverbend.owner.state import release
 from riverbend.privacy import pacing
+from riverbend.privacy.limits import Limits
 from riverbend.protocol import hub_calls
 from riverbend.protocol.ballots import (
     AGREED,
@@ -479,6 +480,32 @@ def test_missed_round_stays_held_for_its_retry(network, request_id, missed_numbe
     assert (retry.get_outcome(), later.get_outcome()) == ("admitted", "waiting")
     network.a.decline(retry.run, "failed")
     assert later.get_outcome() == "admitted"
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_binding_with_the_key_of_a_held_round_replaces_the_hold(network, is_resumed):
+    fit = Fit(network)
+    if is_resumed:
+        binding = fit.submit_round(2, is_check="other")
+        network.reboot()
+        network.sync("abc")
+    first = fit.submit_round(1, datasets=DATASETS[:1])
+    network.a.claim(first.run)
+    if is_resumed:
+        network.resume_run(binding.run)
+    else:
+        binding = fit.submit_round(2, is_check="other")
+    for hospital in (network.b, network.a):
+        hospital.decline(binding.run, "affordable")
+    assert network.read_run(binding.run, wait=True).state == "failed"
+
+
+def test_ballots_whose_charges_overflow_an_integer_are_stored(network, request_id):
+    report_budget(network.a, 10, accountant="zcdp")
+    with mock.patch.object(Limits, "compute_charge", return_value=2**62):
+        runs = [submit_run(network, request_id, str(index), UNIT) for index in range(6)]
+    restart_process(network)
+    assert send_votes(network.a, "budget_exhausted") == len(runs)
 
 
 def test_fit_is_refused_unless_all_its_rounds_fit(network):

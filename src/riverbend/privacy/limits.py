@@ -21,7 +21,7 @@ from riverbend.protocol.documents import RequestDocument, RunDocument, compute_r
 # The denominator of PriceTerms.squared_shares.
 _SHARE_DENOMINATOR = 2**60
 # Exceeds every budget, and fits in a Count.
-_MAX_CHARGE = 2**62
+MAX_CHARGE = 2**62
 
 
 class PriceTerms(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -131,7 +131,10 @@ class OpenCharges:
     def get_amounts(self, terms: PriceTerms) -> dict[str, int]:
         """Return the amounts that count toward the caps of a run, by scope."""
         scopes = ("request", "researcher", "library", "paced_today", "paced_researcher")
-        return {scope: self.amounts[scope, terms.get_usage_key(scope)] for scope in scopes}
+        return {
+            scope: min(self.amounts[scope, terms.get_usage_key(scope)], MAX_CHARGE)
+            for scope in scopes
+        }
 
 
 def list_caps(
@@ -193,7 +196,7 @@ class Limits:
         cost = accountant.compute_cost(policy, epsilon, _get_shares(terms.squared_shares))
         rho = charges.convert_to_rho(cost, policy.zcdp_move or None)
         remainders = self._remaining, self._remaining_rho
-        return min(charges.compute_zcdp_charge(policy.budget, *remainders, rho), _MAX_CHARGE)
+        return min(charges.compute_zcdp_charge(policy.budget, *remainders, rho), MAX_CHARGE)
 
     def find_exceeded_limit(
         self,

@@ -25,7 +25,7 @@ from riverbend.hub.state.run import Run
 from riverbend.hub.state.runs import RunTable
 from riverbend.node.counts import decrement_count
 from riverbend.node.store import Store
-from riverbend.privacy.limits import OpenCharges, PriceTerms
+from riverbend.privacy.limits import MAX_CHARGE, OpenCharges, PriceTerms
 from riverbend.protocol.ballots import (
     AGREED,
     ALL_CONTRIBUTORS,
@@ -258,7 +258,7 @@ class BallotTable:
         )
         if terms.allows_reuse or not is_contested:
             position.request_number = self.last_number = self.last_number + 1
-            position.earlier_total = earlier.total
+            position.earlier_total = min(earlier.total, MAX_CHARGE)
             position.earlier_amounts = earlier.get_amounts(terms)
             self.requests[get_owner(dataset)][self.last_number] = ballot.admission.run_id, dataset
             self._on_owner_change(get_owner(dataset))

@@ -230,6 +230,9 @@ class PriceTable:
         if run.phase == Phase.RUNNING:
             if run.is_resumed:
                 self.count_running_run(run)
+            if run.id in self.hold_ids:
+                # A check has no price, and has taken the id of an unpaid round.
+                self._delete_price(run.id)
         elif run.id in self.prices and run.id not in self._runs.running:
             if run.phase == Phase.INTERRUPTED:
                 self.hold_ids.add(run.id)
