@@ -99,7 +99,8 @@ class ScriptedOwner:
         self._credentials = Credentials(config)
         self._hub = GroupClient(config.hub_addresses, self._credentials, HUB_GROUP)
         self._dataset = f"{name}/{load_default_schema().table}"
-        self._budgets = [BudgetStatus(self._dataset, 2027, Policy())]
+        # No backlog comes near this budget, so no run needs a vote.
+        self._budgets = [BudgetStatus(self._dataset, 2027, Policy(budget=parse_epsilon(1000)))]
         # With the times at which their receipt, and their envelope, is due at the hub.
         self._debits = collections.deque[tuple[float, list[hub_calls.Answer]]]()
         self._envelopes = collections.deque[tuple[float, hub_calls.Answer]]()
