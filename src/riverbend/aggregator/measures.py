@@ -33,6 +33,8 @@ _MIN_WIDTH, _MAX_WIDTH = 80, 1_000
 _TARGET_ELEMENT_COUNT = 200_000
 # The probability that any total of a result is outside its enclosure.
 _ENCLOSURE_ERROR = 0.005
+# The arguments of the moment generating function that Chernoff's bound tries, times the scale.
+_CHERNOFF_FRACTIONS = np.geomspace(1e-3, 0.99, 200)
 # Below this scale, rounded continuous noise has another variance than discrete noise.
 _MIN_CONTINUOUS_SCALE = 2
 # The probability that noise makes the estimates read a table's empty cells.
@@ -50,7 +52,7 @@ def _compute_enclosure_margin(totals: Totals, noise: TotalNoise) -> float:
     exponent = math.log(2 * len(totals.values) / _ENCLOSURE_ERROR)
     if noise.is_gaussian:
         return math.floor(noise.deviation * math.sqrt(2 * exponent))
-    fractions, scale = np.geomspace(1e-3, 0.99, 200), noise.scale
+    fractions, scale = _CHERNOFF_FRACTIONS, noise.scale
     log_moments = 2 * math.log(-math.expm1(-1 / scale)) - np.log(
         np.expm1((fractions - 1) / scale) * np.expm1((-fractions - 1) / scale)
     )
