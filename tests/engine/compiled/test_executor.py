@@ -96,6 +96,9 @@ def test_a_round_of_a_model(family, formula, snapshot):
         ("diagnosis_code BETWEEN 'I00' AND 'J99'", ""),
         ("diagnosis_code NOT LIKE 'E1%' AND diagnosis_code LIKE '_1%'", ""),
         ("visit_type IN ('emergency', 'outpatient')", ""),
+        ("diagnosis_code IN (diagnosis_code, 'I10')", ""),
+        ("visit_type IN (visit_type, 'inpatient')", ""),
+        ("diagnosis_code = diagnosis_code OR diagnosis_code = 'I10'", ""),
         (
             "visit_type = 'emergency' AND patient_id IN "
             "(SELECT patient_id FROM visits WHERE age > 9)",

@@ -75,10 +75,10 @@ def _derive_options(conditions: Sequence[Expression], column: Column) -> Derived
             elif test.name != "not_equal":
                 options.append(Derived(_describe_test, test.name, test.prefix_length, operands))
         elif name in ("equal", "in") and isinstance(node, Operation):
-            others = [item for item in node.arguments if item != column]
-            if len(others) < len(node.arguments) and not any(
-                find_leaves(x).columns for x in others
-            ):
+            first, *others = node.arguments
+            if name == "equal" and first != column:
+                first, others = others[0], [first]
+            if first == column and not any(find_leaves(x).columns for x in others):
                 options.append(Derived(_describe_test, name, None, derive_uniforms(others)))
     if len(bounds) == 2:
         options.append(Derived(_describe_interval, bounds["greater"], bounds["less"]))
