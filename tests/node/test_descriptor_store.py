@@ -59,6 +59,12 @@ def test_keeper_holds_descriptors_until_its_directory_is_deleted(directory):
     assert run_client(directory.parent) == [] and is_kept(directory)
 
 
+def test_keeper_ends_when_it_is_stopped(directory):
+    run_client(directory, "a")
+    DescriptorStore(directory).stop_keeper()
+    assert run_client(directory) == []
+
+
 def test_service_uses_the_store_of_systemd(directory, monkeypatch):
     monkeypatch.setenv("NOTIFY_SOCKET", address := f"@riverbend-test-{os.getpid()}")
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:

@@ -1,6 +1,5 @@
 """A running hospital whose nodes cannot each hold the arrays that its statistics read."""
 
-import shutil
 from pathlib import Path
 
 import pytest
@@ -154,20 +153,11 @@ def test_a_killed_hospital_keeps_its_tiles(create_cluster, tmp_path, monkeypatch
     wait_until(lambda: hospital.list_loads() == expected_loads)
     (tmp_path / "kept").touch()
     wait_until(lambda: (tmp_path / "kept").read_text().count("+") == 3 * 2 * len(GROUPS))
-    directories = [
-        hospital.cluster.load_node_config(x).verification_directory for x in hospital.names
-    ]
-    try:
-        hospital.cluster.stop(*hospital.names, force=True)
-        for name in hospital.names:
-            hospital.cluster.start(name)
-        hospital.check_answers(request_id)
-        assert hospital.list_loads() == expected_loads
-    finally:
-        hospital.cluster.stop(*hospital.names, force=True)
-        # This ends the keepers.
-        for directory in directories:
-            shutil.rmtree(directory)
+    hospital.cluster.stop(*hospital.names, force=True)
+    for name in hospital.names:
+        hospital.cluster.start(name)
+    hospital.check_answers(request_id)
+    assert hospital.list_loads() == expected_loads
 
 
 def test_default_capacity_holds_the_data_until_a_large_plan_needs_the_memory(

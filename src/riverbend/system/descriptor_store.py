@@ -24,7 +24,7 @@ _MAX_MESSAGE_BYTES = 512
 # SD_LISTEN_FDS_START.
 _FIRST_INHERITED_DESCRIPTOR = 3
 _CREDENTIALS = struct.Struct("iII")
-_END_OF_NAMES = b":"
+_END_OF_NAMES, _STOP = b":", b"STOPPING=1"
 
 
 def _check_peer(stream: socket.socket) -> None:
@@ -38,7 +38,7 @@ class DescriptorStore:
     """One for each directory. A name has up to 255 printable ASCII characters, and no colon."""
 
     def __init__(self, directory: Path) -> None:
-        self._directory = directory.absolute()
+        self._directory = directory.resolve()
         digest = hashlib.sha256(os.fsencode(self._directory)).hexdigest()
         self._keeper_address = f"\0riverbend-descriptors-{digest}"
         self._stream: socket.socket | None = None
@@ -58,6 +58,16 @@ class DescriptorStore:
     def remove_descriptor(self, name: str) -> None:
         """Close the stored copy."""
         self._executor.submit(self._send, f"FDSTOREREMOVE=1\nFDNAME={name}")
+
+    def stop_keeper(self) -> None:
+        """End the keeper of a process that has ended, if there is one, and wait for that."""
+        with contextlib.suppress(OSError):
+            for descriptor in self._connect_keeper().values():
+                os.close(descriptor)
+            assert self._stream
+            with self._stream:
+                self._stream.send(_STOP)
+                self._stream.recv(1)
 
     def _receive_descriptors(self) -> dict[str, int]:
         if os.environ.get("LISTEN_PID") == str(os.getpid()):
@@ -125,6 +135,10 @@ def _serve_client(stream: socket.socket, descriptors: dict[bytes, int]) -> None:
         socket.send_fds(stream, [name], [descriptor])
     stream.send(_END_OF_NAMES)
     while (message := socket.recv_fds(stream, _MAX_MESSAGE_BYTES, 1))[0]:
+        if message[0] == _STOP:
+            for descriptor in descriptors.values():
+                os.close(descriptor)
+            os._exit(0)
         name = message[0].partition(b"FDNAME=")[2]
         if name in descriptors:
             os.close(descriptors.pop(name))

@@ -49,6 +49,7 @@ from riverbend.deploy.provisioning import (
 )
 from riverbend.protocol.calls import NodeStatus
 from riverbend.system.configuration import HUB_GROUP, Member, NodeConfig, Profile, load_config
+from riverbend.system.descriptor_store import DescriptorStore
 from riverbend.system.errors import (
     InvalidRequestError,
     NotFoundError,
@@ -318,10 +319,11 @@ class LocalCluster:
         stop_processes(map(self._get_process, names), force)
 
     def stop_cluster(self, force: bool = False) -> None:
-        """End every node and keep the data. As in a reboot, the witnesses are deleted."""
+        """End every node and keep the data. As in a reboot, witnesses and tiles are lost."""
         names = self.get_node_names()
         self.stop(*names, force=force)
         for config in self._load_configs(names):
+            DescriptorStore(config.verification_directory).stop_keeper()
             witness_directory = Path(config.witness_directory)
             for path in witness_directory.glob(f"*@{config.name}.witness"):
                 path.unlink()
