@@ -85,12 +85,17 @@ def fit_pooled(design, frame):
     outcomes = frame[formula.outcome].to_numpy(float)
     if design.model.family == "cox":
         rows = pandas.DataFrame(covariates).assign(time=frame[formula.time].values, event=outcomes)
+        options = {"batch_mode": not formula.entry}
+        if formula.entry:
+            rows["entry"], options["entry_col"] = frame[formula.entry].values, "entry"
+        if formula.is_stratified:
+            rows["hospital"], options["strata"] = frame.hospital.values, "hospital"
         with warnings.catch_warnings(action="ignore"):
             fit = lifelines.CoxPHFitter().fit(
                 rows,
                 "time",
                 "event",
-                batch_mode=True,
+                **options,
                 fit_options={"step_size": 0.5, "precision": 1e-9, "r_precision": 1e-13},
             )
         return fit.params_.values, fit.standard_errors_.values
@@ -123,6 +128,7 @@ class ReferenceSums:
         self._outcomes = outcomes.clip(low, high)
         self._excesses = outcomes - self._outcomes
         self._fractional_count = np.count_nonzero(frame[formula.time] % 1) if formula.time else 0
+        self._entries = frame[formula.entry].to_numpy(float) if formula.entry else None
         name = formula.time or formula.exposure
         low, high = design.get_range(name or formula.outcome)
         self._durations = (
@@ -149,27 +155,40 @@ class ReferenceSums:
                 np.array([values[name] for name in design.list_period_parameters(field)])
                 for field in designs.PERIOD_FIELDS
             )
-            step, times = values[designs.TIME_STEP], self._durations * designs.EDGE_UNITS
-            periods = np.minimum(
-                np.searchsorted(edges, times - step / 2), np.searchsorted(hazards, limit / risks)
-            )
-            widths = np.diff(edges, prepend=-step)[periods]
-            remaining = edges[periods] - times + outcomes * (1 - tie_shares[periods]) * step
-            fractions = 1 - np.maximum(remaining, 0) / np.maximum(widths, 1e-300)
-            earlier_means = np.append(0, hazards)[periods] * risks
-            unlimited = earlier_means + np.diff(hazards, prepend=0)[periods] * fractions * risks
-            is_limited, weights = unlimited >= limit, np.minimum(unlimited, limit)
-            events, last_means = outcomes * ~is_limited, weights - earlier_means
+            step = values[designs.TIME_STEP]
+
+            def follow_patients(times, outcomes, risks):
+                periods = np.minimum(
+                    np.searchsorted(edges, times - step / 2),
+                    np.searchsorted(hazards, limit / np.maximum(risks, 1e-100)),
+                )
+                widths = np.diff(edges, prepend=-step)[periods]
+                remaining = edges[periods] - times + outcomes * (1 - tie_shares[periods]) * step
+                fractions = 1 - np.maximum(remaining, 0) / np.maximum(widths, 1e-300)
+                earlier_means = np.append(0, hazards)[periods] * risks
+                unlimited = earlier_means + np.diff(hazards, prepend=0)[periods] * fractions * risks
+                is_limited, weights = unlimited >= limit, np.minimum(unlimited, limit)
+                events, last_means = outcomes * ~is_limited, weights - earlier_means
+                trends = events * (2 * fractions - 1) + last_means * (1 - fractions)
+                columns = (
+                    events,
+                    last_means / values[designs.PERIOD_SCALE],
+                    earlier_means / values[designs.INFORMATION_SCALE],
+                    trends / max(values[designs.PERIOD_SCALE], 1),
+                    *(features.T[1:] * weights / values[designs.INFORMATION_SCALE]),
+                )
+                sums = [np.bincount(periods, column, edges.size) for column in columns]
+                return events, weights, is_limited, sums
+
+            times = self._durations * designs.EDGE_UNITS
+            events, weights, is_limited, period_sums = follow_patients(times, outcomes, risks)
+            if design.formula.entry:
+                low, high = design.get_range(design.formula.time)
+                entries = np.floor(self._entries) if step else self._entries
+                times = np.interp(entries, (low, high), (0, designs.EDGE_UNITS))
+                _, earlier, _, sums = follow_patients(times, 0, risks * (entries >= low))
+                weights, period_sums = weights - earlier, period_sums + sums[1:]
             residuals = events - weights
-            trends = events * (2 * fractions - 1) + last_means * (1 - fractions)
-            columns = (
-                events,
-                last_means / values[designs.PERIOD_SCALE],
-                earlier_means / values[designs.INFORMATION_SCALE],
-                trends / max(values[designs.PERIOD_SCALE], 1),
-                *(features.T[1:] * weights / values[designs.INFORMATION_SCALE]),
-            )
-            period_sums = [np.bincount(periods, column, edges.size) for column in columns]
         residuals = residuals / values.get(designs.RESIDUAL_SCALE, 1)
         weights = weights / values.get(designs.INFORMATION_SCALE, 1)
         scores = residuals

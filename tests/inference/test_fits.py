@@ -97,13 +97,14 @@ def list_spending(cluster, request):
     return [sum(item.epsilon for item in list_debits(cluster, request, name)) for name in HOSPITALS]
 
 
-def assert_equals_pooled(cluster, fit, hospitals):
+def assert_equals_pooled(cluster, fit, hospitals, condition="age > 0"):
     paths = find_snapshots(cluster, cluster.get_node_names())
     databases = (load_plain_database(open_snapshot(paths[name])) for name in hospitals)
     frame = pandas.concat(
-        item.execute(f"{COHORT_SQL} AND min(age) >= 25").df() for item in databases
+        item.execute(f"{COHORT_SQL} AND min(age) >= 25").df().assign(hospital=index)
+        for index, item in enumerate(databases)
     )
-    expected, errors = fit_pooled(build_design(fit.request.draft.statistic), frame)
+    expected, errors = fit_pooled(build_design(fit.request.draft.statistic), frame.query(condition))
     assert fit.contributors == hospitals
     assert max(abs(list(fit.coefficients.values()) - expected) / errors) < 0.05
 
@@ -122,6 +123,15 @@ def test_fit_equals_the_pooled_fit_and_costs_one_epsilon(cluster, rika, family):
     for other in (repeated, rika.get_fit(fit.run_ids[0]), pickle.loads(pickle.dumps(fit))):
         assert other.intervals == fit.intervals
     assert list_spending(cluster, request) == list(fit.charges.values()) == [EPSILON] * 3
+
+
+def test_cox_model_with_strata_and_delayed_entry_equals_lifelines(cluster, rika):
+    formula = "Surv(age, days, readmitted) ~ female + diabetes + strata(hospital)"
+    sql = f"FROM ({COHORT_SQL} AND min(age) >= 25) WHERE age < days"
+    request = approve_request(cluster, rika, sql=sql, model={"family": "cox", "formula": formula})
+    fit = rika.fit_model(request.id, deadline_seconds=DEADLINE_SECONDS)
+    assert_equals_pooled(cluster, fit, HOSPITALS, "age < days")
+    assert "Each hospital had its own baseline hazard" in rika.build_report(fit.run_ids[-1]).methods
 
 
 def test_comparison_equals_statsmodels_under_one_approval(cluster, rika, cli):  # noqa: F811

@@ -22,8 +22,8 @@ COLUMNS = "\n".join(
     for name in "abc"
 )
 # It can overflow and divide by 0, and has a row for each of a patient's rows.
-SQL = """SELECT a > 0 AS event, a AS outcome, b AS days, exp(c) / b AS size, abs(c) % 3 AS level
-    FROM events"""
+SQL = """SELECT a > 0 AS event, a AS outcome, b AS days, exp(c) / b AS size, abs(c) % 3 AS level,
+    c - 1 AS entry FROM events"""
 RESPONSES = {
     "linear": "outcome ~",
     "logistic": "event ~",
@@ -73,10 +73,12 @@ def generate_parameters(names, source):
         }
 
 
-@pytest.mark.parametrize("family", RESPONSES)
-def test_hostile_coefficients_stay_within_the_sensitivity(neighbours, family):
+@pytest.mark.parametrize(
+    ("family", "response"), [*RESPONSES.items(), ("cox", "Surv(entry, days, event) ~")]
+)
+def test_hostile_coefficients_stay_within_the_sensitivity(neighbours, family, response):
     schema, snapshot, others = neighbours
-    formula = f"{RESPONSES[family]} size + C(level)"
+    formula = f"{response} size + C(level)"
     bounds = {name: ends for name, ends in BOUNDS.items() if name in formula}
     fields = {"bounds": bounds, "max_rows_per_patient": 1}
     statistic, plan = compile_model(family, formula, SQL, schema, **fields)

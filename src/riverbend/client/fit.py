@@ -19,7 +19,8 @@ from riverbend.inference.regression import (
     estimate_model,
     find_early_failure,
 )
-from riverbend.inference.rounds import Round, build_round, list_noise_variances
+from riverbend.inference.rounds import Round, list_noise_variances
+from riverbend.inference.strata import combine_round
 from riverbend.model.design import FIT_ID, Design, build_design
 from riverbend.model.epsilon import parse_epsilon, to_decimal
 from riverbend.protocol.fits import get_round_number
@@ -73,10 +74,10 @@ def read_rounds(results: Sequence[Result], owners: Sequence[str] = ()) -> list[R
     for item in _group_rounds(results):
         request, run, partials = item.results[0].request, item.results[0].run, item.partials
         design = build_design(request.draft.statistic)
-        totals = list(map(sum, zip(*(partials[name] for name in owners), strict=True)))
+        values = [partials[name] for name in owners]
         variances = list_noise_variances(request.release, parse_epsilon(run.epsilon), len(owners))
         versions = list(map(item.data_versions.get, owners))
-        rounds.append(build_round(design, run.parameters, totals, variances, rounds, versions))
+        rounds.append(combine_round(design, run.parameters, values, variances, rounds, versions))
     return rounds
 
 

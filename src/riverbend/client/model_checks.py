@@ -56,6 +56,8 @@ def describe_model(
     periods = f" Some are split into {LAST_PERIOD + 1} periods of follow-up." * bool(
         design.period_sums
     )
+    if entry := design.formula.entry:
+        periods += f" Others are split by the period of {entry}, when her follow-up starts."
     subject, arms = _FAMILY_DESCRIPTIONS[design.model.family].format(design.formula), []
     if outcomes := ", ".join(design.formula.compared_columns):
         treatment = design.formula.outcome

@@ -6,6 +6,7 @@ expected, times the drift of the covariates' mean among the patients at risk. Bo
 small, so their noise matters far less than that of the score itself.
 """
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -74,6 +75,66 @@ def remap_profile(profile: Profile, old: Baseline, new: Baseline) -> Profile:
     )
 
 
+class _Side(NamedTuple):
+    """Expected events from the time's lower bound on, until patients leave or until they enter.
+
+    The follow-up is the first less the second. Arrays are by the period in which that time ends.
+    """
+
+    sign: int
+    means: Array
+    mean_variance: float
+    last_means: Array
+    trends: Array
+    trend_variance: float
+    covariate_sums: Array
+    covariate_variances: Array
+    # The share of `means` (column) that fell in each period (row).
+    shares: Array
+    # By the period in which they fell.
+    expected: Array
+    expected_noise: Array
+
+
+def _list_sides(
+    baseline: Baseline, sums: Array, variances: Array, total: float, covariate_count: int
+) -> list[_Side]:
+    """Return the exits of profile_baseline's sums and, if the model has them, the entries."""
+    count = 4 + covariate_count
+    if len(sums) == count:
+        return [_build_side(1, baseline, sums, variances, total)]
+    # Both sides take the events, which only weight a prior.
+    rows = [0, *range(count, len(sums))]
+    earlier_total = max(sums[count : count + 2].sum(), total / 10)
+    return [
+        _build_side(1, baseline, sums[:count], variances[:count], total + earlier_total),
+        _build_side(-1, baseline, sums[rows], variances[rows], earlier_total),
+    ]
+
+
+def _build_side(
+    sign: int, baseline: Baseline, sums: Array, variances: Array, total: float
+) -> _Side:
+    earlier_means, hazards, increments = sums[2], baseline.hazards, baseline.increments
+    # The share of a patient's earlier expected events that fell in each period, by her last one.
+    shares = np.triu(np.outer(increments, np.append(0, 1 / hazards[:-1])), 1)
+    last_means, last_variances = _denoise_last_means(baseline, sums, variances, total)
+    expected = last_means + shares @ earlier_means
+    expected_noise = np.diag(last_variances) + variances[2] * shares @ shares.T
+    # The share of a patient's expected events in her last period. The prior is half of that period.
+    means, half_shares = earlier_means + last_means, increments / (2 * hazards - increments)
+    prior_weights = 4 * (variances[2] + last_variances)
+    last_shares = (last_means * means + half_shares * prior_weights) / (means**2 + prior_weights)
+    last_shares = np.clip(last_shares, 0, increments / hazards)
+    shares = shares * (1 - last_shares) + np.diag(last_shares)
+    released = last_means, sums[3], variances[3], sums[4:], variances[4:]
+    return _Side(sign, means, variances[2], *released, shares, expected, expected_noise)
+
+
+def _add_arrays(arrays: Iterable[Array]) -> Array:
+    return np.asarray(sum(arrays))
+
+
 def profile_baseline(
     baseline: Baseline,
     sums: Array,
@@ -85,17 +146,16 @@ def profile_baseline(
 ) -> Profile:
     """Return the profile of a round that sent `baseline`.
 
-    `sums` are Design.period_sums by period, and `variances` their noise. `moments` is the round's
-    information matrix, whose first entry is the number of expected events.
+    `sums` are Design.period_sums and entry_sums by period, and `variances` their noise. `moments`
+    is the round's information matrix, whose first entry is the number of expected events.
     """
-    events, _, earlier_means, trends, *covariate_sums = sums
-    hazards, increments = baseline.hazards, baseline.increments
+    events, hazards, increments = sums[0], baseline.hazards, baseline.increments
     size, total = hazards.size, moments[0, 0]
-    # The share of a patient's earlier expected events that fell in each period, by her last one.
-    shares = np.triu(np.outer(increments, np.append(0, 1 / hazards[:-1])), 1)
-    last_means, last_variances = _denoise_last_means(baseline, sums, variances, total)
-    expected = last_means + shares @ earlier_means
-    expected_noise = np.diag(last_variances) + variances[2] * shares @ shares.T
+    sides = _list_sides(baseline, sums, variances, total, len(moments) - 1)
+    expected = _add_arrays(side.sign * side.expected for side in sides)
+    expected_noise = _add_arrays(side.expected_noise for side in sides)
+    trends = _add_arrays(side.sign * side.trends for side in sides)
+    trend_variance = sum(side.trend_variance for side in sides)
     weights = np.maximum(expected, np.sqrt(np.diag(expected_noise)) / 4)
     weights *= total / weights.sum()
 
@@ -125,28 +185,27 @@ def profile_baseline(
         increments * factors * level, event_counts, moments, coefficients
     )
     tie_shares, tie_excess = _estimate_tie_shares(
-        baseline, trends, variances[3], event_counts, weights, risks
+        baseline, trends, trend_variance, event_counts, weights, risks
     )
     trends, trend_errors, spikes = _estimate_trends(
-        baseline, trends, variances[3], event_counts, factors
+        baseline, trends, trend_variance, event_counts, factors
     )
 
-    # The share of a patient's expected events in her last period. The prior is half of that period.
-    means, half_shares = earlier_means + last_means, increments / (2 * hazards - increments)
-    prior_weights = 4 * (variances[2] + last_variances)
-    last_shares = (last_means * means + half_shares * prior_weights) / (means**2 + prior_weights)
-    last_shares = np.clip(last_shares, 0, increments / hazards)
-    shares = shares * (1 - last_shares) + np.diag(last_shares)
-    at_risk = np.maximum(shares @ means, 0)
-    exits = np.maximum(means, np.sqrt(variances[2]))
+    half_shares = increments / (2 * hazards - increments)
+    at_risk = np.maximum(sum(side.sign * side.shares @ side.means for side in sides), 0)
+    # The expected events of those who leave or enter in each period, and of those who leave.
+    counts = [np.maximum(side.means, np.sqrt(side.mean_variance)) for side in sides]
+    moves, exits = _add_arrays(counts), counts[0]
+    last_means = sum(side.sign * side.last_means for side in sides)
     exposures = np.maximum(weights - last_means, 0) + half_shares * exits
-    turnovers = 2 * half_shares * exits / np.hypot(exposures, np.sqrt(variances[0]) / level)
+    turnovers = 2 * half_shares * moves / np.hypot(exposures, np.sqrt(variances[0]) / level)
     kernel = _build_kernel((weights.cumsum() - weights / 2) / total, _INDEPENDENT_DRIFT)
     drifts, covariances, score_variances, trend_offsets, resolution_errors = [], [], [], [], []
     noise_share = variances[2] / (variances[2] + total)
-    is_visible = at_risk > _OUTLIER_DEVIATIONS * np.sqrt(variances[2] * (shares**2).sum(1))
+    risk_variances = sum(side.mean_variance * (side.shares**2).sum(1) for side in sides)
+    is_visible = at_risk > _OUTLIER_DEVIATIONS * np.sqrt(risk_variances)
     is_visible |= weights.cumsum() < total / 2
-    for index, covariate_sum in enumerate(covariate_sums, 1):
+    for index in range(1, len(moments)):
         mean = np.clip(moments[0, index] / total, -1, 1)
         spread = np.clip(moments[index, index] / total - mean**2, 0.01, 1)
         drift = implied_drifts[:, index - 1]
@@ -155,11 +214,17 @@ def profile_baseline(
         drift = drift - drift @ weights / total
         prior = _DRIFT_GROWTH**2 * np.outer(drift, drift)
         prior = prior + (previous.drift_covariances[index - 1] if previous else 0)
+        deviations = [side.covariate_sums[index - 1] - mean * side.means for side in sides]
+        observed = sum(s.sign * s.shares @ item for s, item in zip(sides, deviations, strict=True))
+        noise = _add_arrays(
+            (s.covariate_variances[index - 1] + mean**2 * s.mean_variance)
+            * (s.shares @ s.shares.T + np.eye(size) / 1e3 + np.outer(at_risk, at_risk) / total**2)
+            for s in sides
+        )
         change, covariance = _estimate_curve(
-            shares @ (covariate_sum - mean * means) - at_risk * drift,
+            observed - at_risk * drift,
             at_risk,
-            (variances[3 + index] + mean**2 * variances[2])
-            * (shares @ shares.T + np.eye(size) / 1e3 + np.outer(at_risk, at_risk) / total**2),
+            noise,
             [
                 _center_kernel(prior + d**2 * spread * kernel, weights)
                 for d in _DRIFT_DEVIATIONS[first_prior:]
@@ -169,12 +234,14 @@ def profile_baseline(
         covariances.append(covariance)
         # If the hazard and the drift both change within a period, a constant hazard biases the
         # score by their product. The drift changes by what the patients who leave take with them.
-        drift_changes = np.clip(turnovers / exits * ((mean + drift) * means - covariate_sum), -2, 2)
+        losses = [s.sign * ((mean + drift) * s.means - s.covariate_sums[index - 1]) for s in sides]
+        drift_changes = np.clip(turnovers / moves * sum(losses), -2, 2)
         trend_offsets.append(trends @ drift_changes / 2)
         resolution_errors.append(
             _TREND_ERROR * np.hypot(trend_offsets[-1], spikes @ drift_changes / 2)
         )
-        tie_offset = -tie_excess @ np.clip(drift_changes / turnovers, -1, 1)
+        exit_changes = np.clip(turnovers / moves * losses[0], -2, 2) / turnovers * (moves / exits)
+        tie_offset = -tie_excess @ np.clip(exit_changes, -1, 1)
         trend_offsets[-1] += tie_offset
         score_variances.append(
             excess @ covariance @ excess

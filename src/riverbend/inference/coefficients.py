@@ -7,7 +7,7 @@ from dataclasses import replace
 from riverbend.inference.estimates import INTERVAL_NOTE, Estimates, compute_p_value
 from riverbend.inference.regression import ModelEstimate
 from riverbend.model.design import LAST_PERIOD
-from riverbend.model.formula import Model
+from riverbend.model.formula import Model, parse_formula
 
 RATIO_NAMES = {"logistic": "Odds ratio", "poisson": "Rate ratio", "cox": "Hazard ratio"}
 _METHODS = {
@@ -52,6 +52,8 @@ def tabulate_coefficients(
         if kind in _COUNT_NOTICES and count.value > max(4 * count.deviation, 0.5)
     ]
     description = _METHODS[model.family].format(model.formula)
+    if parse_formula(model).is_stratified:
+        description += ". Each hospital had its own baseline hazard"
     if estimate.has_one_dispersion:
         description = description.replace("sandwich variances", "one dispersion for all patients")
         bias = "It can also be biased if sql caps the count. " * (model.family == "poisson")

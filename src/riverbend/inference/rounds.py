@@ -79,7 +79,8 @@ def build_round(
     if is_linear := design.model.family == "linear":
         scales["score"] = 1
     scales["trend"] = max(scales["last_mean"], 1)
-    kinds = [kind for kind, *_ in (*design.sums, *design.period_sums, *design.arm_sums)]
+    by_period = [*design.period_sums, *design.entry_sums]
+    kinds = [kind for kind, *_ in (*design.sums, *by_period, *design.arm_sums)]
     units, count = np.array([scales.get(kind, 1) / TERM_UNITS for kind in kinds]), len(design.sums)
     variances = (np.array(noise_variances[: len(kinds)], float) + _ROUNDING_VARIANCE) * units**2
     sums = np.array(totals[:count], float) * units[:count]
@@ -89,7 +90,7 @@ def build_round(
     baseline = profile = None
     if design.period_sums:
         baseline = decode_baseline(design, values)
-        shape = len(design.period_sums), LAST_PERIOD + 1
+        shape = len(by_period), LAST_PERIOD + 1
         cells = np.array(totals[count : count + shape[0] * shape[1]], float).reshape(shape)
         period_sums = cells[:, : baseline.edges.size] * units[count:, None]
         moments = np.tensordot(sums, build_information_basis(design), 1)

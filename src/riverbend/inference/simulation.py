@@ -14,7 +14,8 @@ from riverbend.inference.regression import (
     estimate_model,
     find_early_failure,
 )
-from riverbend.inference.rounds import Round, build_round, list_noise_variances
+from riverbend.inference.rounds import Round, list_noise_variances
+from riverbend.inference.strata import combine_round
 from riverbend.model.design import FIT_ROUND, build_design, split_epsilon
 from riverbend.model.release import ReleaseSpec
 from riverbend.model.statistic import Statistic
@@ -30,7 +31,10 @@ def simulate_rounds(
     hospital_count: int,
     generate_bytes: Callable[[int], bytes] = os.urandom,
 ) -> tuple[list[Round], ModelEstimate]:
-    """Return a fit's rounds and estimate. compute_totals gives all hospitals' exact values."""
+    """Return a fit's rounds and estimate.
+
+    compute_totals gives a row of exact values for each hospital, or the total of equal hospitals.
+    """
     design, zeros = build_design(statistic), [0] * release.value_count
     rounds: list[Round] = []
     size = estimate_cohort_size(statistic, release, epsilon, hospital_count)
@@ -39,10 +43,11 @@ def simulate_rounds(
             return rounds, ModelEstimate({}, failure)
         parameters = plan_round(design, rounds) | {FIT_ROUND: str(len(rounds) + 1)}
         keys = (generate_bytes(KEY_BYTES) for _ in range(hospital_count))
-        noise = np.sum([add_noise(release, zeros, units, key) for key in keys], 0, float)
-        totals = (compute_totals(parameters) + noise).tolist()
+        partials = np.array([add_noise(release, zeros, units, key) for key in keys], float)
+        exact = np.atleast_2d(compute_totals(parameters))
+        partials += exact / hospital_count if len(exact) == 1 else exact
         variances = list_noise_variances(release, units, hospital_count)
-        rounds.append(build_round(design, parameters, totals, variances, rounds))
+        rounds.append(combine_round(design, parameters, partials.tolist(), variances, rounds))
     return rounds, estimate_model(design, rounds)
 
 

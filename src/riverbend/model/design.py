@@ -4,7 +4,8 @@ A patient has features from -1 to 1: first the constant 1, and then one for each
 for each level of a categorical term but its first.
 
 A Cox model also releases sums by the period in which a patient's follow-up ends. The periods are
-parameters of a round. Period 0 is the time's lower bound alone.
+parameters of a round. Period 0 is the time's lower bound alone. With delayed entry, it releases by
+the period of her entry the events that would have been expected of her before it.
 
 A comparison also releases sums by arm: 0 for the controls, and 1 for the treated.
 """
@@ -206,6 +207,11 @@ class Design:
         return sums * (self.model.family == "cox")
 
     @cached_property
+    def entry_sums(self) -> list[Sum]:
+        """The period_sums of the time before a delayed entry, which has no events."""
+        return self.period_sums[1:] * bool(self.formula.entry)
+
+    @cached_property
     def arm_sums(self) -> list[ArmSum]:
         """A comparison's sums by arm, without the squares of binary columns."""
         if not self.formula.compared_columns:
@@ -280,7 +286,7 @@ class CohortSize:
 
 
 def compute_weights(design: Design, sums: list[Sum]) -> list[int]:
-    """Return the share of a round's cost for each of a design's sums, or of its period_sums."""
+    """Return the share of a round's cost for each of a design's sums, or of its sums by period."""
     groups = [(kind, (first > 0) + (second > 0)) for kind, first, second in sums]
     sizes = Counter(groups)
     shares = _LINEAR_SHARES if design.model.family == "linear" else _SHARES
@@ -319,6 +325,9 @@ def build_design(statistic: Statistic) -> Design:
     formula = validate_model(model)
     levels = {name: expand_key_domain(key, name) or [] for name, key in statistic.keys.items()}
     numeric_columns = set(formula.list_columns()).difference(levels.keys() & formula.terms)
+    if formula.entry in statistic.bounds:
+        raise InvalidRequestError(f"remove bounds.{formula.entry}: those of {formula.time} apply")
+    numeric_columns -= {formula.entry}
     for section, names in (
         ("keys", levels.keys() - formula.terms),
         ("bounds", statistic.bounds.keys() - numeric_columns),

@@ -22,7 +22,8 @@ MAX_FORMULA_LENGTH = 2_000
 MAX_OUTCOME_COUNT = 6
 
 _NAME = r" ?([A-Za-z][A-Za-z0-9_]{0,63}) ?"
-_SURVIVAL_PATTERN = re.compile(rf" ?Surv ?\({_NAME},{_NAME}\) ?")
+_SURVIVAL_PATTERN = re.compile(rf" ?Surv ?\((?:{_NAME},)?{_NAME},{_NAME}\) ?")
+_STRATA_PATTERN = re.compile(rf" ?strata ?\({_NAME}\) ?")
 _FACTOR_PATTERN = re.compile(rf" ?(?:C|factor) ?\({_NAME}\) ?")
 _OFFSET_PATTERN = re.compile(rf" ?offset ?\( ?log ?\({_NAME}\) ?\) ?")
 
@@ -75,11 +76,15 @@ class Formula(NamedTuple):
     factors: frozenset[str]
     # The outcomes of a comparison, whose treatment is `outcome`.
     compared_columns: tuple[str, ...] = ()
+    # The time after which a patient of a Cox model is at risk. It has the bounds of `time`.
+    entry: str | None = None
+    # Whether each hospital has its own baseline hazard.
+    is_stratified: bool = False
 
     def list_columns(self) -> list[str]:
         """Return every column that the formula reads."""
-        names = self.outcome, self.time, self.exposure, *self.terms, *self.compared_columns
-        return [name for name in names if name]
+        names = self.outcome, self.entry, self.time, self.exposure
+        return [name for name in (*names, *self.terms, *self.compared_columns) if name]
 
 
 def require_comparison(model: Model | msgspec.UnsetType) -> None:
@@ -110,10 +115,17 @@ def parse_formula(model: Model) -> Formula:
             f"model.formula is {quote_value(model.formula)}; a {model.family} model needs one like "
             f"'{'Surv(days, died)' if is_cox else 'outcome'} ~ age + sex'"
         )
-    terms, factors, exposures = [], set(), []
+    terms, factors, exposures, is_stratified = [], set(), [], False
     for text in right.split("+"):
         if match := _OFFSET_PATTERN.fullmatch(text):
             exposures.append(match[1])
+        elif match := _STRATA_PATTERN.fullmatch(text):
+            if not is_cox or match[1] != "hospital":
+                raise InvalidRequestError(
+                    f"model.formula has the term {quote_value(text.strip())}; the only strata are "
+                    "strata(hospital), in a cox model"
+                )
+            is_stratified = True
         elif match := _FACTOR_PATTERN.fullmatch(text):
             terms.append(match[1])
             factors.add(match[1])
@@ -127,8 +139,10 @@ def parse_formula(model: Model) -> Formula:
     if len(exposures) > (model.family == "poisson"):
         raise InvalidRequestError("only a poisson model takes an offset, and only one")
     if not terms:
-        raise InvalidRequestError("model.formula needs a term beside its offset")
-    *times, outcome = response.groups()
-    time, exposure = next(iter(times), None), next(iter(exposures), None)
+        raise InvalidRequestError("model.formula needs a term beside its offset or strata")
+    entry, time, outcome = response.groups() if is_cox else (None, None, response[1])
+    exposure = next(iter(exposures), None)
     check_comparison_columns("outcomes", compared := model.outcomes or ())
-    return Formula(outcome, time, exposure, tuple(terms), frozenset(factors), compared)
+    return Formula(
+        outcome, time, exposure, tuple(terms), frozenset(factors), compared, entry, is_stratified
+    )

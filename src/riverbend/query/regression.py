@@ -66,6 +66,8 @@ def declare_columns(statistic: Statistic, rows: PatientRows) -> Statistic:
             keys[name] = _declare_levels(name, facts, keys.get(name))
         elif kind not in _NUMERIC_KINDS:
             raise InvalidRequestError(f"{name} has the type {kind}; convert it to a number in sql")
+        elif name == formula.entry:
+            continue
         elif limits := bounds.get(name) or facts.infer_bounds(name in durations):
             if name == formula.time and limits.low % 1:
                 # Efron's method needs the periods of whole times to start at a whole time.
@@ -169,6 +171,8 @@ def lower_model(statistic: Statistic) -> tuple[Statistic, exp.Expr]:
     del parameters[FIT_ID]
     periods = KeyDomain(type="int", minimum="0", maximum=str(LAST_PERIOD))
     keys = {"period": periods} if design.period_sums else {}
+    if design.entry_sums:
+        keys["entry_period"] = periods
     if design.arm_sums:
         keys["arm"] = KeyDomain(type="int", minimum="0", maximum="1")
     else:
@@ -184,9 +188,10 @@ def assign_weights(aggregation: Aggregation, statistic: Statistic) -> Aggregatio
     if not statistic.model:
         return aggregation
     table, design = aggregation.table, build_design(statistic)
-    weights = compute_weights(design, design.period_sums if table.keys else design.sums)
-    if table.keys and design.arm_sums:
-        weights = compute_arm_weights(design)
+    key_name = table.keys[0].name if table.keys else ""
+    sums = {"": design.sums, "period": design.period_sums, "entry_period": design.entry_sums}
+    is_by_arm = key_name == "arm"
+    weights = compute_arm_weights(design) if is_by_arm else compute_weights(design, sums[key_name])
     if len(table.components) != len(weights):
         label = design.model.columns_label
         raise InvalidRequestError(f"{label} has a constant or repeated column; remove it")
@@ -200,10 +205,11 @@ def format_round_sql(design: Design) -> str:
     """Return the SQL of a round. Its first CTE is a placeholder for the patients' rows."""
     # In units, and 0 for a patient who lacks a value. The engine computes an integer once, but
     # would repeat the formula of a double in each sum.
+    kinds: list[str] = [kind for kind, *_ in (*design.sums, *design.period_sums, *design.arm_sums)]
     units = {
         f"{kind}_units": f"(greatest(least(coalesce({kind} * patients, 0), 1), -1)"
         f" * {TERM_UNITS})::BIGINT"
-        for kind, *_ in (*design.sums, *design.period_sums, *design.arm_sums)
+        for kind in (*kinds, *(f"entry_{item.kind}" for item in design.entry_sums))
     }
     units["incomplete_units"] = f"(1 - patients) * {TERM_UNITS}"
     steps = [_select_columns(design), *_select_residuals(design), units]
@@ -217,6 +223,10 @@ def format_round_sql(design: Design) -> str:
     if design.period_sums:
         periods = f"(SELECT period, {_format_sums(design.period_sums)} FROM {rows} GROUP BY period)"
         sql += f" UNION ALL SELECT events_0_0 FROM {periods}"
+    if design.entry_sums:
+        sums = _format_sums(design.entry_sums, "entry_")
+        periods = f"(SELECT entry_period, {sums} FROM {rows} GROUP BY entry_period)"
+        sql += f" UNION ALL SELECT last_mean_0_0 FROM {periods}"
     if design.arm_sums:
         sums = ", ".join(map(_format_arm_sum, design.arm_sums))
         sql += f" UNION ALL SELECT weight_ FROM (SELECT arm, {sums} FROM {rows} GROUP BY arm)"
@@ -234,10 +244,12 @@ def _format_last_round(design: Design, value: str, earlier_value: int) -> str:
     return f"if(${FIT_ROUND} = {design.model.round_count}, {value}, {earlier_value})"
 
 
-def _format_sums(sums: list[Sum]) -> str:
+def _format_sums(sums: list[Sum], prefix: str = "") -> str:
     items = []
     for kind, *indexes in sums:
-        product = " * ".join([f"{kind}_units", *(f"x{index}" for index in indexes if index)])
+        product = " * ".join(
+            [f"{prefix}{kind}_units", *(f"x{index}" for index in indexes if index)]
+        )
         items.append(f"sum(({product})::BIGINT) AS {kind}_{indexes[0]}_{indexes[1]}")
     return ", ".join(items)
 
@@ -291,6 +303,16 @@ def _select_columns(design: Design) -> dict[str, str]:
         columns["duration"] = f"{_scale_column(design, formula.time)} * {EDGE_UNITS}"
         time = f'"{formula.time}"::DOUBLE'
         columns["fractional"] = f"if({time} = floor({time}), 0, 1)"
+    if formula.entry:
+        assert formula.time
+        limits, entry = design.bounds[formula.time], f'"{formula.entry}"::DOUBLE'
+        tests.append(f'{entry} < "{formula.time}"::DOUBLE')
+        # A whole time is after an entry exactly if it is after that entry's floor.
+        entry = f"if(${TIME_STEP} > 0, floor({entry}), {entry})"
+        share = (
+            f"(least({entry}, {limits.high:f}) - ({limits.low:f})) / {limits.high - limits.low:f}"
+        )
+        columns["entry_duration"] = f"{share} * {EDGE_UNITS}"
     if formula.exposure:
         tests.append(f'"{formula.exposure}"::DOUBLE > 0')
         high = design.bounds[formula.exposure].high
@@ -367,34 +389,61 @@ def _select_martingale_residuals(design: Design) -> list[dict[str, str]]:
         branches = (f"WHEN {column} <= {end} THEN {index}" for index, end in enumerate(ends[:-1]))
         return f"CASE {' '.join(branches)} ELSE {LAST_PERIOD} END"
 
-    def select_by_period(values: list[str]) -> str:
-        branches = (f"WHEN period = {index} THEN {values[index]}" for index in range(LAST_PERIOD))
+    def select_by_period(period: str, values: list[str]) -> str:
+        branches = (f"WHEN {period} = {index} THEN {values[index]}" for index in range(LAST_PERIOD))
         return f"CASE {' '.join(branches)} ELSE {values[LAST_PERIOD]} END"
 
-    periods = find_period("midpoint", edges), find_period("max_hazard", hazards)
-    elapsed = f"duration - outcome * (1 - tie_share) * {step} - start_time"
-    return [
+    def select_hazard(p: str) -> list[dict[str, str]]:
+        """Return the steps to the cumulative hazard at the duration whose name has the prefix p."""
+        periods = find_period(f"{p}midpoint", edges), find_period("max_hazard", hazards)
+        values = {
+            "start_time": [f"-{step}", *edges],
+            "end_time": edges,
+            "start_hazard": ["0", *hazards],
+            "end_hazard": hazards,
+        }
+        elapsed = f"{p}duration - {p}start_time"
+        if not p:
+            values["tie_share"] = tie_shares
+            elapsed = f"duration - outcome * (1 - tie_share) * {step} - start_time"
+        fraction = f"least(coalesce(({elapsed}) / ({p}end_time - {p}start_time), 1), 1)"
+        return [
+            {f"{p}period": f"least({', '.join(periods)})"},
+            {p + name: select_by_period(f"{p}period", items) for name, items in values.items()},
+            {f"{p}fraction": fraction},
+            {f"{p}hazard": f"{p}start_hazard + ({p}end_hazard - {p}start_hazard) * {p}fraction"},
+        ]
+
+    steps = [
         {"midpoint": f"duration - {step} / 2", "max_hazard": f"{limit} / risk"},
-        {"period": f"least({', '.join(periods)})"},
-        {
-            "start_time": select_by_period([f"-{step}", *edges]),
-            "end_time": select_by_period(edges),
-            "start_hazard": select_by_period(["0", *hazards]),
-            "end_hazard": select_by_period(hazards),
-            "tie_share": select_by_period(tie_shares),
-        },
-        {"fraction": f"least(coalesce(({elapsed}) / (end_time - start_time), 1), 1)"},
-        {"hazard": "start_hazard + (end_hazard - start_hazard) * fraction"},
+        *select_hazard(""),
         {"expected": f"least(hazard * risk, {limit})", "limited": "if(hazard >= max_hazard, 1, 0)"},
         {"events": "outcome * (1 - limited)", "last_expected": "expected - start_hazard * risk"},
-        {
-            "score": f"(events - expected) / ${RESIDUAL_SCALE}",
-            "information": f"expected / ${INFORMATION_SCALE}",
-            "mean": f"expected / ${INFORMATION_SCALE}",
-            "earlier_mean": f"start_hazard * risk / ${INFORMATION_SCALE}",
-            "last_mean": f"last_expected / ${PERIOD_SCALE}",
-            # The residual, weighted from -1 at the period's start to 1 at its end.
-            "trend": "(events * (2 * fraction - 1) + last_expected * (1 - fraction))"
-            f" / greatest(${PERIOD_SCALE}, 1)",
-        },
     ]
+    at_risk, entry_terms = "expected", {}
+    if design.formula.entry:
+        # Her follow-up is that from the time's lower bound, less that of a copy censored at entry.
+        steps += [
+            {"entry_midpoint": f"entry_duration - {step} / 2"},
+            *select_hazard("entry_"),
+            {"entry_expected": f"if(entry_duration < 0, 0, least(entry_hazard * risk, {limit}))"},
+            {"entry_last": "entry_expected - entry_start_hazard * risk"},
+        ]
+        at_risk = "(expected - entry_expected)"
+        entry_terms = {
+            "entry_mean": f"entry_expected / ${INFORMATION_SCALE}",
+            "entry_earlier_mean": f"entry_start_hazard * risk / ${INFORMATION_SCALE}",
+            "entry_last_mean": f"entry_last / ${PERIOD_SCALE}",
+            "entry_trend": f"entry_last * (1 - entry_fraction) / greatest(${PERIOD_SCALE}, 1)",
+        }
+    terms = {
+        "score": f"(events - {at_risk}) / ${RESIDUAL_SCALE}",
+        "information": f"{at_risk} / ${INFORMATION_SCALE}",
+        "mean": f"expected / ${INFORMATION_SCALE}",
+        "earlier_mean": f"start_hazard * risk / ${INFORMATION_SCALE}",
+        "last_mean": f"last_expected / ${PERIOD_SCALE}",
+        # The residual, weighted from -1 at the period's start to 1 at its end.
+        "trend": "(events * (2 * fraction - 1) + last_expected * (1 - fraction))"
+        f" / greatest(${PERIOD_SCALE}, 1)",
+    }
+    return [*steps, terms | entry_terms]

@@ -4,7 +4,9 @@ Domains come from the schema and the SQL only. They supply default keys and boun
 executor then enforces, so an error here can cost accuracy but never privacy.
 """
 
+import functools
 import itertools
+import json
 import math
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
@@ -210,10 +212,16 @@ def _derive_selection(operation: Operation, arguments: Sequence[Domain]) -> Doma
     return result
 
 
+@functools.lru_cache(1024)
+def _evaluate_ends(operation: Operation, encoded_ends: str) -> tuple[Value, ...]:
+    """A Cox model casts thousands of parameters of one range. As JSON, -0.0 differs from 0.0."""
+    return tuple(evaluate_expression(operation, {"input": json.loads(encoded_ends)}, {}))
+
+
 def _derive_monotone(operation: Operation, argument: Domain) -> Domain:
     column = Column("input", operation.arguments[0].type)
     ends = [end if math.isfinite(end) else None for end in (argument.low, argument.high)]
-    results = evaluate_expression(replace_arguments(operation, [column]), {"input": ends}, {})
+    results = _evaluate_ends(replace_arguments(operation, [column]), json.dumps(ends))
     low, high = (result if isinstance(result, int | float) else None for result in results)
     is_partial = operation.operator in ("sqrt", "ln", "exp") and None in results
     has_failed = results.count(None) > ends.count(None)
