@@ -206,7 +206,11 @@ def test_padding_ends_at_a_limit_whenever_it_starts(limit, uneven_snapshot, monk
         clock[0], run = 0.0, passes.BoundRun(statistic, {}, passes.ScanMeter(**{limit: seconds}))
         passes.scan_morsels([run], morsels, pads_heavy_tiles=True)
         assert run.meter.is_exhausted()
-        assert seconds <= clock[0] < seconds + 2 * passes.HEAVY_OVERHEAD_SECONDS
+        assert (
+            seconds
+            <= clock[0]
+            < seconds + 2 * passes.HEAVY_OVERHEAD_SECONDS + passes._EVICTION_SECONDS
+        )
 
 
 def test_a_batch_past_its_limit_leaves_the_pass_to_the_others(snapshot, monkeypatch):
@@ -241,6 +245,7 @@ def test_heavy_tiles_take_the_time_of_their_capacity(snapshot, monkeypatch):
     passes.scan_morsels([run], [Morsel(0, "heavy")], pads_heavy_tiles=True)
     capacity = snapshot.get_tile_set(0, run.partition.layout).get_heavy_capacity()
     seconds = np.dot(capacity, statistic.heavy_step_seconds) + passes.HEAVY_OVERHEAD_SECONDS
+    seconds += passes._EVICTION_SECONDS
     assert times[-1] - times[2] == pytest.approx(seconds, abs=4e-6)
     assert len(times) > 10 and all(capacity)
 

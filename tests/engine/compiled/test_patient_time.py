@@ -5,6 +5,7 @@ import random
 
 import pytest
 
+from riverbend.engine.compiled import program as program_module
 from riverbend.query.compiler import compile_statistic
 from tests.engine.compiled.cycles import CountingProgram
 from tests.engine.compiled.test_operators import (
@@ -30,11 +31,12 @@ QUERIES = {
     "exists": EXISTS.format("b.patient_id = a.patient_id", LINKS[0]),
     "search": build_search_sql(LINKS[0]),
     "kept pairs": build_pair_sql("b.admit_date >= a.admit_date"),
+    "many kept pairs": build_pair_sql("b.admit_date >= a.admit_date"),
     "pairs": f"SELECT count(*), sum(b.age) {PAIRS}",
     "sorted pairs": build_sql(["median(a.age - b.age)"], f"{PAIRS} GROUP BY patient_id"),
 }
 # With 1,500 rows, a patient has the most pairs that a plan admits.
-ROW_COUNTS = 16, 127, 128, 512, 1500, 16_384
+ROW_COUNTS = 16, 127, 128, 129, 512, 1500, 16_384
 
 
 @pytest.fixture(scope="module")
@@ -60,12 +62,15 @@ def neighbours(tmp_path_factory):
 
 
 @pytest.mark.parametrize("name", QUERIES)
-def test_one_patient_adds_at_most_the_counted_time(name, neighbours):
+def test_one_patient_adds_at_most_the_counted_time(name, neighbours, monkeypatch):
+    if "kept" in name:
+        monkeypatch.setattr(program_module, "MAX_VECTOR_SCRATCH_BYTES", 1 << 30)
+        monkeypatch.setattr(program_module, "_MAX_UNCOMPARED_SECONDS", 1e9)
     sections, parameters = {}, {}
     if name == "list":
         sections["parameters"] = {"codes": {"type": "text[]", "values": CODES, "max_items": 100}}
         parameters["codes"] = tuple(CODES[:12])
-    statistic = make_statistic(QUERIES[name], 100, **sections)
+    statistic = make_statistic(QUERIES[name], 10_000 if "many" in name else 100, **sections)
     plan = compile_statistic(statistic, neighbours[0].schema)
     program = CountingProgram(plan, statistic.parameters, neighbours[0])
     compiled, shares = program.statistic, []

@@ -1,6 +1,7 @@
 """The kernels of a plan in executable memory, with their inputs and their counted times."""
 
 import ctypes
+import itertools
 import mmap
 from collections.abc import Sequence
 from typing import Any
@@ -43,13 +44,11 @@ class LoadedProgram:
         self.pads_heavy_tiles = self.kernels[-1].lane_count > 1
         # The most time for each step of a HeavyCapacity. Sorts cost most in the highest tiles, and
         # the work for each patient in the lowest, where it is at most all of a light tile's.
-        light, *others = self.kernels
-        step_seconds = [
-            kernel.count_step_seconds()
-            + min(kernel.constant_cycles * CYCLE_SECONDS, light.count_tile_seconds())
-            / lower.max_step_count
-            for lower, kernel in zip(self.kernels, others, strict=False)
-        ]
+        light, step_seconds = self.kernels[0], list[float]()
+        for lower, kernel in itertools.pairwise(self.kernels):
+            seconds = min(kernel.constant_cycles * CYCLE_SECONDS, light.count_tile_seconds())
+            seconds += kernel.kept_pair_cycles * CYCLE_SECONDS
+            step_seconds.append(kernel.count_step_seconds() + seconds / lower.max_step_count)
         if not (step_seconds and self.pads_heavy_tiles):
             step_seconds = [light.count_step_seconds() * self.pads_heavy_tiles]
         self.heavy_step_seconds = step_seconds[0], max(step_seconds)

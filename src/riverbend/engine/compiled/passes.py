@@ -4,6 +4,7 @@ Runs of any statistics that read the same tiles share a pass: they take turns on
 tiles, which only the first of them reads from main memory.
 """
 
+import functools
 import math
 import mmap
 import threading
@@ -33,6 +34,8 @@ BLOCK_STEP_COUNT = 512
 _MAX_BLOCK_LIST_COUNT, _MAX_ARRAY_LIST_COUNT = 8192, 256
 # The most time that Python takes for the blocks of a heavy morsel.
 HEAVY_OVERHEAD_SECONDS = 5e-5
+# The size of the largest second-level cache, and the most time of reading that much.
+_EVICTION_BYTES, _EVICTION_SECONDS = 2 << 20, 2e-4
 _thread_state = threading.local()
 
 
@@ -57,6 +60,11 @@ def get_scratch_address(kernel: Kernel) -> int:
     """Return the scratch memory that reserve_scratch has reserved for kernel."""
     assert len(_thread_state.scratch) >= kernel.scratch_bytes
     return int(_thread_state.scratch_address)
+
+
+@functools.cache
+def _get_eviction_lines() -> NDArray[np.uint8]:
+    return np.ones(_EVICTION_BYTES, np.uint8)[::64]
 
 
 def allocate_totals(count: int) -> NDArray[np.int64]:
@@ -260,12 +268,16 @@ def _scan_padded_morsel(runs: Sequence[BoundRun], tile_set: TileSet, morsel: Mor
         run.meter.cpu_seconds += durations[-1]
         end_time += durations[-1]
     scanned = [run for run in runs if not run.meter.is_interrupted]
-    calls = _describe_calls(scanned, tile_set, morsel.region)
+    calls, lines = _describe_calls(scanned, tile_set, morsel.region), _get_eviction_lines()
     # No row affects the time up to here.
     end_cpu_time = time.thread_time() + sum(durations) + HEAVY_OVERHEAD_SECONDS * any(capacity)
     if calls:
         blocks = _get_blocks(runs[0].statistic.snapshot, tile_set, partition, morsel)
         _call_driver(runs, calls, blocks, math.inf)
+    if capacity.pooled_step_count:
+        # One pooled patient's tile can replace the whole cache, which slows the code after it.
+        lines.max()
+        end_cpu_time += _EVICTION_SECONDS
     while time.thread_time() < end_cpu_time:
         pass
     _divide_cpu_time(runs, [1] * len(runs), cpu_time + sum(durations))

@@ -93,8 +93,10 @@ class Kernel(NamedTuple):
     # The most cycles that are spent on one lane separately.
     lane_cycles: float
     read_cycles: float
-    # The most cycles of a tile that need not fall with its height.
+    # The most cycles of a tile that need not fall with its height: outside its loops over steps,
+    # and for kept pairs.
     constant_cycles: float
+    kept_pair_cycles: float
     instruction_count: int
 
     def read_values(self, totals: NDArray[np.int64]) -> NDArray[np.int64]:
@@ -183,6 +185,7 @@ def _emit_kernel(
         function.lane_cycles,
         function.read_cycles,
         sum(y for x, y in function.cycles_by_frequency.items() if x < max_step_count / 4),
+        function.kept_pair_cycles,
         (body := function.render_body()).count("\n"),
     )
     return kernel, f"{header} {{\n{body}\nret void\n}}"

@@ -62,6 +62,8 @@ class Function:
         self.read_cycles = 0.0
         # By the frequency of their block: all cycles of one tile, with those of all its lanes.
         self.cycles_by_frequency = collections.defaultdict[float, float](float)
+        # The cycles for kept pairs, of which a low tile can have as many as a high one.
+        self.kept_pair_cycles = 0.0
         self.is_discarding = False
         # The offset and the size of each scratch array.
         self.scratch_arrays: list[tuple[int, int]] = []
@@ -90,6 +92,10 @@ class Function:
             raise ScratchLimitError(f"scratch memory exceeds {self._max_scratch_bytes} bytes")
         self.scratch_arrays.append((offset, byte_count))
         return offset
+
+    def count_cycles(self) -> float:
+        """Return the most cycles of one tile so far."""
+        return self.fixed_cycles + self.variable_cycles + self.lane_count * self.lane_cycles
 
     def render_body(self) -> str:
         """Return all instructions."""

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from riverbend.engine.compiled.ir.control import ZERO, Scalar, branch_if, open_preheader
+from riverbend.engine.compiled.ir.function import get_function
 from riverbend.engine.compiled.ir.masks import FALSE, TRUE, Mask
 from riverbend.engine.compiled.ir.memory import MaskRegister, Register, create_integer_register
 from riverbend.engine.compiled.ir.values import (
@@ -107,6 +108,9 @@ class AggregationCompiler:
             self._count_patients(self._lacks_cell.read_mask())
         if aggregation.counts_left_out:
             self._count_patients(~admitted)
+        if self._pair_bound and self._pair_bound.pair_count:
+            function = get_function()
+            function.kept_pair_cycles += function.count_cycles() - self._pair_bound.start_cycles
 
     def _create_compiler(self, admitted: Mask, limit_count: int) -> RelationCompiler:
         """The patients in admitted are within the first limit_count row limits."""

@@ -7,6 +7,7 @@ right rows, from which a `<>` may exclude a shorter range.
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 
+from riverbend.engine.compiled.ir.function import get_function
 from riverbend.engine.compiled.ir.masks import TRUE
 from riverbend.engine.compiled.ir.memory import create_integer_register
 from riverbend.engine.compiled.ir.values import (
@@ -47,6 +48,8 @@ class PairBound:
     find_start: Callable[[Value], Value]
     # Each patient's number of pairs, once search_kept_pairs has applied the bound.
     pair_count: Value | None = None
+    # The function's cycles before the first loop over kept pairs.
+    start_cycles: float = 0.0
 
 
 def _has_ranked_pairs(search: Search, right: Rows) -> bool:
@@ -117,6 +120,7 @@ def search_kept_pairs(
         picked |= {column: pick(right_step) for column, pick in right_pickers.items()}
         return picked
 
+    bound.start_cycles = get_function().count_cycles()
     max_kept_count = min(bound.limit, max_count)
     steps = Rows(
         reduce_maximum(kept_count).limit(max_kept_count), max_kept_count, lambda _: Row(TRUE, {})
