@@ -23,6 +23,9 @@ and had collected about 20 bugs, six of them open.
 - **A run that passes a silent hospital is blocked there.** The first version just offered it. The hospital could then return and debit it before an earlier fit's rounds. Release 0.5 excluded the
   hospital instead, which breaks the promise that it keeps its deadline.
 - **A vote waits for equal runs' verdicts.** Without that, a free repetition was refused in the milliseconds between the first run's result and its settlement.
+- **A resumed run is blocked wherever its hold does not count it.** At first a resumption asked every hospital again, so one that the ballot had excluded from a fit paid for its first round.
+  Such a hospital always votes, since only it knows whether it has a debit.
+- **A hospital sends heartbeats while a vote awaits an integration.** Without them it was taken for silent, and the others paid.
 - **A failed call releases no hold.** Another call may share the fit. Only a fit that stops early releases its rounds.
 
 ## Measurements
@@ -48,7 +51,7 @@ The best of seven loops over the state machine's own functions, in thread CPU ti
 
 In `benchmarks.hub_thread` the first path was within the noise of 100 µs. The others need no further commit either, but at over 1,000 runs a second they would need a similar shortcut.
 
-`tests/simulation/ballot_campaign.py` found one bug: a run for `"all"` was admitted although a hospital had been removed after its vote. Its checker detects twelve deliberate bugs.
+`tests/simulation/ballot_campaign.py` found that a run for `"all"` was admitted although a hospital had been removed after its vote. Its checker detects twelve deliberate bugs.
 
 ## Rejected
 
@@ -61,6 +64,6 @@ In `benchmarks.hub_thread` the first path was within the noise of 100 µs. The o
 
 - A hospital that fails, revokes or lowers a limit after the admission still leaves an incomplete result.
 - A hold ends 15 s after a fit's last round, since its client may have died. A restore of the hub can lose it. The next round then gets a ballot, which leaves out a hospital that can no longer finish.
-- A resumed run gets no ballot, since hospitals may have paid for it. It counts as a hold for 15 s after the interruption.
+- A resumed run cannot be refused, since hospitals may have paid for it. After its hold has ended, it follows the later runs, and may be incomplete.
 - A charge stops counting at the deadline, although a paused hospital may have a debit that it has not reported.
 - An import between a free quote and its run makes that run cost its full price.

@@ -419,12 +419,12 @@ class Fit:
         for hospital in (network.a, network.b):
             report_budget(hospital, 6 * UNIT)
 
-    def submit_round(self, number, suffix="", **fields):
+    def submit_round(self, number, *arguments, suffix="", **fields):
         values = plan_round(build_design(self._statistic), [])
         values |= {FIT_ID: "fit", FIT_ROUND: str(number)}
         fields["parameters"] = encode_parameters(self._statistic.parameters, values)
         key, epsilon = f"fit/{number}{suffix}", self.epsilons[number - 1]
-        return submit_run(self._network, self.request_id, key, epsilon, **fields)
+        return submit_run(self._network, self.request_id, key, epsilon, *arguments, **fields)
 
     def execute_round(self, number, names="ab"):
         submission = self.submit_round(number)
@@ -476,7 +476,7 @@ def test_missed_round_stays_held_for_its_retry(network, request_id, missed_numbe
         fit.execute_round(number)
     network.a.decline(fit.execute_round(missed_number, "b"), reason)
     later = submit_run(network, request_id, "later", UNIT + 1, datasets=DATASETS[:1])
-    retry = fit.submit_round(missed_number, "/retry", datasets=DATASETS[:1])
+    retry = fit.submit_round(missed_number, suffix="/retry", datasets=DATASETS[:1])
     assert (retry.get_outcome(), later.get_outcome()) == ("admitted", "waiting")
     network.a.decline(retry.run, "failed")
     assert later.get_outcome() == "admitted"
@@ -536,7 +536,6 @@ def test_later_run_follows_a_fit_whose_client_is_cut_off_for_longer_than_its_hol
     assert submit_run(network, request_id, "later", 2 * UNIT).get_outcome() == "waiting"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resumption gets no ballot")
 def test_late_resumption_follows_the_runs_that_have_passed_it(network, request_id):
     run = submit_run(network, request_id, "key", 5 * UNIT).run
     network.reboot()
@@ -545,4 +544,25 @@ def test_late_resumption_follows_the_runs_that_have_passed_it(network, request_i
     network.hub.run_for(HOLD_SECONDS + 2)
     later = submit_run(network, request_id, "later", 2 * UNIT)
     network.resume_run(run)
-    assert later.get_outcome() == "waiting" or pull_work(network.a).blocked_sequences
+    assert later.get_outcome() == "admitted" and pull_work(network.a).blocked_sequences
+    # The hospital has paid for it before the reboot.
+    send_votes(network.a, "", 0)
+    assert not pull_work(network.a).blocked_sequences
+
+
+@pytest.mark.parametrize("answer", ["budget_exhausted", SILENT])
+def test_resumption_offers_no_round_to_a_hospital_that_has_not_agreed(network, answer):
+    fit = Fit(network)
+    report_budget(network.a, 4 * UNIT)
+    first = fit.submit_round(1, 1)
+    if answer != SILENT:
+        send_votes(network.a, "", fit.epsilons[0])
+    wait_while_reporting(network, OWNER_SILENCE_SECONDS + 0.5, "b")
+    assert first.get_outcome() == "admitted"
+    network.reboot()
+    network.sync("abc")
+    report_budget(network.a, 4 * UNIT)
+    network.resume_run(first.run)
+    assert pull_work(network.a).blocked_sequences and not pull_work(network.b).blocked_sequences
+    send_votes(network.a, "", fit.epsilons[0])
+    assert network.read_run(first.run).answers == ["budget_exhausted", "pending"]

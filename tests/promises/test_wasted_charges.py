@@ -423,16 +423,20 @@ def test_concurrent_fits_of_several_clients_pay_only_for_whole_fits(cluster, rik
 
 
 @pytest.mark.parametrize("options", [{"margin": 50}, {}])
-def test_run_is_checked_against_an_open_run_of_another_client(cluster, rika, owner, options):
+def test_run_takes_nothing_from_an_open_run_of_another_client(cluster, rika, owner, options):
     request = approve_request(cluster, rika)
     set_request_cap(owner, rika, rika.quote_margin(request.id, 50).epsilon if options else 1)
     with cluster.connect("rika") as other_client:
-        run = rika.submit_run(request.id, **options, idempotency_key="first")
-        with pytest.raises((ConflictError, InvalidRequestError), match="Nothing was charged"):
-            other_client.submit_run(request.id, **options)
-        assert other_client.submit_run(request.id, **options, idempotency_key="first").id == run.id
+        options = options | {"deadline_seconds": 300}
+        with stop_groups(cluster, "hospital-01"):
+            run = rika.submit_run(request.id, **options, idempotency_key="first")
+            # It passes the silent hospital, which keeps its deadline.
+            later_run = other_client.submit_run(request.id, **options)
+            assert (
+                other_client.submit_run(request.id, **options, idempotency_key="first").id == run.id
+            )
     assert rika.wait_for_result(run.id).state == "complete"
-    assert len(rika.list_runs(request_id=request.id)) == 1
+    assert rika.wait_for_result(later_run.id).excluded == {"hospital-01": "request_cap"}
 
 
 def test_burst_past_a_limit_pays_only_for_complete_runs(cluster, rika, owner):

@@ -41,7 +41,7 @@ class BallotChecker:
         self._excused_until, self._raise_times = (collections.defaultdict(float) for _ in range(2))
         # The (run id, owner) of each run that was admitted without that owner's vote.
         self._silent_keys = set()
-        # By owner: the resumed runs, which get no ballot.
+        # By owner: the resumed runs, which may have a debit that its report lacks.
         self._unchecked_ids = collections.defaultdict(set)
         self._fit_start_times, self._answers, self._generation = {}, {}, None
         observe_apply = checker.observe_apply
@@ -107,7 +107,7 @@ class BallotChecker:
                 )
                 assert owners == sorted(run.list_owners(PENDING)), "an open run is not counted"
                 for owner in map(get_owner, ballot.positions if ballot else ()):
-                    self._check_blocked_run(run_id, owner)
+                    self._check_blocked_run(run, owner)
         for ballot in state.ballots.ballots.values():
             for dataset, position in ballot.positions.items():
                 expected[dataset] += sum(position.charges) * (not position.is_held)
@@ -115,11 +115,11 @@ class BallotChecker:
             assert account.total == expected[dataset], "the total of a dataset is wrong"
             assert not account.counted or account.counted.total == account.total
 
-    def _check_blocked_run(self, run_id, owner):
+    def _check_blocked_run(self, run, owner):
         self._path_counts["blocked run"] += 1
-        # A history that the hub has lost may have offered the run.
-        if not self._checker.losses.counts[HUB_GROUP]:
-            assert run_id not in self._checker.ledgers.models[owner].debits, (
+        # An earlier attempt, or a history that the hub has lost, may have offered the run.
+        if not (self._checker.losses.counts[HUB_GROUP] or run.is_resumed):
+            assert run.id not in self._checker.ledgers.models[owner].debits, (
                 "a blocked run was debited"
             )
 

@@ -1,18 +1,24 @@
 """Random histories in which runs compete for limits. ballot_campaign runs longer campaigns."""
 
+import asyncio
+
 import pytest
 
 from riverbend.hub.state.attempts import AttemptTable
 from riverbend.hub.state.ballots import Ballot, BallotTable
 from riverbend.hub.state.prices import PriceTable
+from riverbend.owner.leader.integrations import Integrator
 from riverbend.owner.leader.voter import BlockedRuns
 from riverbend.owner.state.budgets import Budgets
 from riverbend.privacy.limits import Limits, OpenCharges
-from riverbend.protocol.ballots import DEFAULT_CONTRIBUTORS, Vote
+from riverbend.protocol.ballots import ALL_CONTRIBUTORS, DEFAULT_CONTRIBUTORS, Vote
 from riverbend.protocol.closures import PENDING
+from riverbend.protocol.encoding import encode
+from riverbend.protocol.hub_calls import OWNER_SILENCE_SECONDS, SubmitRun
 from tests.simulation.ballot_campaign import RARE_PATHS, run_seed
 from tests.simulation.bug_search import assert_bug_is_caught, assert_paths_are_reached
-from tests.simulation.injection import Injection, replace_result
+from tests.simulation.injection import Injection, inject_bug, replace_result
+from tests.simulation.network_scenario import DATASET, open_scenario
 
 
 def _ignore_open_runs(find_limit, limits, terms, charges, _others, *arguments, **options):
@@ -105,3 +111,23 @@ def test_seeds_violate_no_promise_and_reach_every_rare_path():
 @pytest.mark.parametrize("bug", BUGS)
 def test_seeds_catch_a_deliberate_bug(bug):
     assert_bug_is_caught(run_seed, *BUGS[bug])
+
+
+def test_a_hospital_whose_vote_awaits_an_integration_is_not_silent():
+    async def integrate_slowly(integrate_request, *arguments):
+        await asyncio.sleep(3 * OWNER_SILENCE_SECONDS)
+        return await integrate_request(*arguments)
+
+    async def execute_run(workload):
+        request_id = await workload._integrate_request((DATASET,))
+        researcher, run = workload.create_run(request_id, (DATASET,), workload.epsilon, 30_000)
+        signed = researcher.credentials.sign("run", encode(run))
+        call = SubmitRun(signed, is_key_new=True, min_contributors=ALL_CONTRIBUTORS)
+        await researcher.call_for_run(run.compute_id(), call)
+        return await researcher.wait_for_result(run.compute_id())
+
+    with (
+        open_scenario(1) as scenario,
+        inject_bug(Injection(Integrator, "integrate_request", integrate_slowly)),
+    ):
+        assert scenario.run_task(execute_run(scenario.workload)).state == "complete"

@@ -195,3 +195,58 @@ def test_clocks_that_jump_ahead_during_an_outage_close_no_run_early(is_restored)
                 replica.start()
         simulation.run_for(10)
         assert_none_closed(scenario, [run_id], is_restored)
+
+
+def interrupt_hub(scenario, fault, duration_seconds):
+    """Take the quorum from the hub, in one of the ways that keep its generation."""
+    replicas = sorted(scenario.list_replicas("hub"), key=lambda replica: replica.is_leader)
+    scenario.checker.is_hub_healthy = False
+    stopped = {"pause": replicas, "crash": replicas, "no followers": replicas[:-1]}
+    stopped = stopped.get(fault, replicas[1:])
+    for replica in stopped:
+        replica.pause() if fault == "pause" else replica.crash()
+    scenario.simulation.run_for(duration_seconds)
+    for replica in stopped:
+        replica.resume() if fault == "pause" else replica.start()
+
+
+@pytest.mark.parametrize("delay_seconds", [0.02, 0.1])
+@pytest.mark.parametrize("fault", ["pause", "crash", "no followers", "one follower"])
+def test_an_outage_past_the_deadline_makes_no_run_late_and_reserves_nothing(fault, delay_seconds):
+    with open_scenario(1) as scenario:
+        scenario.set_policy(budget=100 * scenario.workload.epsilon, escrow_allowance=None)
+        run_ids = [scenario.submit_run(10) for _ in range(30)]
+        wait_until(scenario.simulation, lambda: scenario.checker.hub.open_attempts, "an admission")
+        scenario.simulation.run_for(delay_seconds)
+        open_ids = list(scenario.checker.hub.open_attempts)
+        interrupt_hub(scenario, fault, 20)
+        scenario.simulation.run_for(15)
+        assert set(open_ids) <= set(run_ids) and open_ids
+        assert {scenario.get_answer(run_id) for run_id in open_ids} <= {"delivered"}
+        assert scenario.get_budget().reserved == 0
+
+
+@pytest.mark.parametrize("fault", ["pause", "follower's pause"])
+def test_only_an_outage_of_the_whole_hub_extends_a_deadline(fault):
+    with open_scenario(0) as scenario:
+        simulation = scenario.simulation
+        for replica in scenario.list_replicas():
+            replica.pause()
+        expiry_time, run_id = (
+            simulation.now + DEADLINE_SECONDS,
+            scenario.submit_run(DEADLINE_SECONDS),
+        )
+        simulation.run_for(5)
+        if fault == "pause":
+            interrupt_hub(scenario, fault, 20)
+            expiry_time += 20
+        else:
+            follower = min(scenario.list_replicas("hub"), key=lambda replica: replica.is_leader)
+            follower.pause()
+            simulation.run_for(20)
+            follower.resume()
+        simulation.run_for(5)
+        for node in scenario.deployment.list_nodes("hub"):
+            assert 0 <= node._deadlines.expiry_times[run_id] - expiry_time < 2
+        simulation.run_for(expiry_time + 2 - simulation.now)
+        assert scenario.get_answer(run_id) == "deadline"

@@ -4,6 +4,9 @@ Each replica times a run on its own monotonic clock from the moment that it appl
 which is never before the admission itself, and any replica may propose the expiry. So neither
 clock skew nor a failover closes a run early or keeps it open. A replica that applied the
 admission late corrects its timer through deadline_exchange.py.
+
+A replica that has seen no quorum for OUTAGE_SECONDS extends its timers by that time. If the others
+had one, the exchange shortens them again. See journal/deadlines-during-outages.md.
 """
 
 import asyncio
@@ -14,6 +17,7 @@ from collections.abc import Callable
 
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.run import ClockReading, Run
+from riverbend.protocol.hub_calls import OUTAGE_SECONDS
 from riverbend.system.timers import TIMER_RESOLUTION_SECONDS, Timer
 
 # A follower gives the leader this long to act first.
@@ -53,6 +57,8 @@ class Deadlines:
         # That of every tracked run.
         self._generation = 0
         self._loop = asyncio.get_running_loop()
+        # When this replica last applied a command or passed a read barrier.
+        self.quorum_time = self._loop.time()
         # A heap of (time, run id), which also has the times of attempts that have ended.
         self._check_times: list[tuple[float, str]] = []
         self._overdue_run_ids: dict[str, None] = {}
@@ -64,15 +70,35 @@ class Deadlines:
 
     def track_run(self, run: Run, is_replayed: bool) -> None:
         """Start timing a running run. is_replayed is True if it may have opened long ago."""
+        self.record_quorum()
         start_time, self._generation = self._loop.time(), run.generation
-        if is_replayed and run.opened_at.clock_id == self._clock_id:
-            start_time = min(start_time, run.opened_at.milliseconds / 1000)
+        duration_seconds = (run.deadline_milliseconds - run.waited_milliseconds) / 1000
+        opening_time = min(start_time, run.opened_at.milliseconds / 1000)
+        # A run that is still open this late has probably waited for the whole hub.
+        is_overdue = (
+            opening_time + max(duration_seconds - OUTAGE_SECONDS, OUTAGE_SECONDS) < start_time
+        )
+        if is_replayed and run.opened_at.clock_id == self._clock_id and not is_overdue:
+            start_time = opening_time
         elif is_replayed:
             self.untimed_run_ids.add(run.id)
-        duration_seconds = (run.deadline_milliseconds - run.waited_milliseconds) / 1000
         self._set_expiry_time(run.id, start_time + duration_seconds)
         if is_replayed or abs(self._get_unix_milliseconds() - run.admitted_at) > _LAG_MILLISECONDS:
             self.on_late_timer(is_replayed)
+
+    def record_quorum(self) -> None:
+        """Note that the hub has a quorum now. Extend the timers if it may have had none."""
+        now = self._loop.time()
+        outage_seconds, self.quorum_time = now - self.quorum_time, now
+        if outage_seconds <= OUTAGE_SECONDS or not self.expiry_times:
+            return
+        self._overdue_run_ids.clear()
+        self.untimed_run_ids.update(self.expiry_times)
+        for run_id, expiry_time in self.expiry_times.items():
+            self._set_expiry_time(run_id, expiry_time + outage_seconds)
+            if run := self._state.runs.running.get(run_id):
+                self.on_correction(run)
+        self.on_late_timer(True)
 
     def _set_expiry_time(self, run_id: str, expiry_time: float) -> None:
         self.expiry_times[run_id] = expiry_time
@@ -103,6 +129,8 @@ class Deadlines:
     def list_remaining_times(self) -> list[tuple[int, int]]:
         """Return the sequence of each timed run, and the milliseconds until its expiry."""
         now, running = self._loop.time(), self._state.runs.running
+        if now > self.quorum_time + OUTAGE_SECONDS:
+            return []
         return [
             (running[run_id].sequence, max(math.ceil((expiry_time - now) * 1000), 0))
             for run_id, expiry_time in self.expiry_times.items()
@@ -111,6 +139,7 @@ class Deadlines:
 
     def shorten_times(self, remaining_times: list[tuple[int, int]]) -> None:
         """Adopt those of another replica's list_remaining_times that are earlier."""
+        self.record_quorum()
         milliseconds, now = dict(remaining_times), self._loop.time()
         for run in self._state.runs.running.values():
             if run.sequence in milliseconds and run.id in self.expiry_times:
@@ -129,6 +158,8 @@ class Deadlines:
             check_time, run_id = heapq.heappop(check_times)
             if self.expiry_times.get(run_id) == check_time:
                 self._overdue_run_ids[run_id] = None
+        if now > self.quorum_time + OUTAGE_SECONDS:
+            return []
         due_time = now - delay_seconds
         return [run_id for run_id in self._overdue_run_ids if self.expiry_times[run_id] <= due_time]
 

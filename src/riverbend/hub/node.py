@@ -19,6 +19,7 @@ from riverbend.hub.feed import FeedPublisher, Subscription
 from riverbend.hub.gateway_api import GatewayApi
 from riverbend.hub.maintenance_api import MaintenanceApi
 from riverbend.hub.network_api import NetworkApi
+from riverbend.hub.outages import OutageMonitor
 from riverbend.hub.pacing import BatchPacer
 from riverbend.hub.proposals import BatchProposer
 from riverbend.hub.request_api import RequestApi
@@ -35,6 +36,7 @@ from riverbend.node.store import Command
 from riverbend.protocol import calls
 from riverbend.protocol.ballots import ReleaseRounds
 from riverbend.protocol.encoding import decode, encode
+from riverbend.protocol.hub_calls import ListOpenRuns
 from riverbend.system.configuration import Member, NodeConfig
 from riverbend.system.cores import count_cores
 from riverbend.system.errors import UnavailableError
@@ -85,6 +87,8 @@ class HubNode(Node):
             state, self.credentials, self._proposer, commit, lambda: replica.is_leader
         )
         self._exchange = DeadlineExchange(self._deadlines, self._proposer, commit)
+        self._outages = OutageMonitor(replica, state, self._deadlines, self._exchange)
+        self.service.register(ListOpenRuns, ["owner"], self._outages.list_open_runs)
         self._deadlines.on_correction = self._feed.record_new_expiry
         state.on_deadlines = self._exchange.handle_command
         self._outage_timer = Timer(self._announce_outage)
@@ -128,10 +132,12 @@ class HubNode(Node):
             self.start_task(self._supervise_child(child_listeners))
         self.start_task(self._follow_commits())
         self.start_task(self._exchange.exchange_times())
+        self.start_task(self._outages.probe_quorum())
 
     def handle_applied(self) -> None:
         """Feed the children, once for all the commands that were applied together."""
         super().handle_applied()
+        self._deadlines.record_quorum()
         self._silence.schedule_check()
         self._ballot_timer.schedule_ticks()
         self._confirmer.propose_confirmations()

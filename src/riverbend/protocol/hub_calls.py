@@ -26,6 +26,8 @@ MAX_RUN_WAIT_SECONDS = 4.0
 DEFAULT_PULL_WAIT_SECONDS = 0.3
 # An owner reports at least this often while it has a run. It is silent after the second duration.
 REPORT_INTERVAL_SECONDS, OWNER_SILENCE_SECONDS = 0.75, 2.0
+# Deadlines stop if the hub has no quorum for longer than this.
+OUTAGE_SECONDS = 3.0
 
 PageSize = Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE_SIZE)]
 RequestState = Literal["pending", "integrated", "rejected", "withdrawn"]
@@ -539,6 +541,12 @@ class PullWork(Call[Work | None], frozen=True):
     # has sent max_byte_count, or a pull without is_pipelined arrives, or for wait_seconds after the
     # owner's earlier pulls have ended.
     is_streamed: bool = False
+
+
+class ListOpenRuns(Call[list[DeferredRun]], frozen=True):
+    """List the runs that await the owner's answer, whose deadlines an outage may have extended."""
+
+    session: Count
 
 
 class Integration(msgspec.Struct, frozen=True):

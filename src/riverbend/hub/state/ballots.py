@@ -18,10 +18,11 @@ import itertools
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
 from riverbend.hub.state.commands import Admission, EndWaits
 from riverbend.hub.state.prices import PriceTable
-from riverbend.hub.state.run import Run
+from riverbend.hub.state.run import Phase, Run, decode_document
 from riverbend.hub.state.runs import RunTable
 from riverbend.node.counts import decrement_count
 from riverbend.node.store import Store
@@ -38,6 +39,7 @@ from riverbend.protocol.ballots import (
 )
 from riverbend.protocol.closures import DELIVERED, PENDING
 from riverbend.protocol.documents import get_owner
+from riverbend.protocol.encoding import Signed, decode
 
 # One review of a dataset covers this many of its undecided ballots, oldest first.
 _MAX_REVIEWED_COUNT = 128
@@ -160,6 +162,9 @@ class BallotTable:
     def flush(self) -> None:
         """Prepare Store.flush_tables, which writes only the values that have been replaced."""
         self.ballots.update({key: copy.copy(ballot) for key, ballot in self.ballots.items()})
+
+    def save_changes(self) -> None:
+        """End a command."""
         if self.last_number != self._saved_number:
             self._store.set_setting("last_ballot_number", self.last_number)
             self._saved_number = self.last_number
@@ -229,8 +234,31 @@ class BallotTable:
 
     def record_run_change(self, run: Run) -> None:
         """Note that an attempt has entered a phase."""
-        if run.id in self.ballots:
+        if run.phase == Phase.RUNNING and run.is_resumed:
+            self._check_resumed_run(run)
+        elif run.id in self.ballots:
             self._changed_ids.add(run.id)
+
+    def _check_resumed_run(self, run: Run) -> None:
+        """Block a resumed run wherever no hold has counted it, and it may not fit."""
+        if ballot := self.ballots.get(run.id):
+            self._delete_ballot(ballot)
+        if not (price := self._prices.prices.get(run.id)):
+            return
+        signed = decode(run.signed, Signed)
+        admission = Admission.from_document(signed, decode_document(run.signed), 0, 0)
+        # Only a hospital knows whether it has paid for the run already.
+        admission = replace(admission, terms=replace(price.terms, allows_reuse=True))
+        ballot = self.build_ballot(admission, {})
+        for (dataset, position), answer in zip(ballot.positions.items(), run.answers, strict=True):
+            if answer != PENDING or dataset in price.charges:
+                position.answer = answer
+            elif position.answer == AGREED:
+                self._prices.add_charges(run.id, dataset, position.charges)
+            else:
+                position.answer = SILENT
+        ballot.number = self.last_number = self.last_number + 1
+        self.block_run(ballot, run)
 
     def _is_affordable(self, ballot: Ballot, dataset: str, earlier: OpenCharges) -> bool:
         position, admission = ballot.positions[dataset], ballot.admission
@@ -292,7 +320,7 @@ class BallotTable:
         position, terms, reason = ballot.positions[dataset], ballot.terms, vote.decline_reason
         if reason in (PENDING, DELIVERED, AGREED, SILENT):
             reason = "declined"
-        if not reason and terms.later_rounds:
+        if not reason and terms.later_rounds and vote.charge:
             # The hospital has checked only this round.
             arguments = terms, position.charges, _NO_CHARGES, vote.cap_usage
             reason = self._prices.get_limits(dataset).find_exceeded_limit(*arguments)
@@ -309,7 +337,7 @@ class BallotTable:
             for scope, amount in position.earlier_amounts.items()
             if scope in vote.cap_usage
         }
-        if not (position.earlier_total and any(position.charges)):
+        if not (position.earlier_total and vote.charge):
             self._set_answer(ballot, dataset, AGREED)
 
     def end_waits(self, command: EndWaits) -> None:
@@ -350,6 +378,9 @@ class BallotTable:
     def _review_dataset(self, dataset: str) -> None:
         ballots = [self.ballots[run_id] for run_id in self._prices.accounts[dataset].ballot_ids]
         ballots.sort(key=lambda ballot: ballot.number)
+        inbox = self._runs.inboxes[get_owner(dataset)]
+        run_ids = (item.admission.run_id for item in ballots if item.sequence)
+        self._changed_ids.update(run_id for run_id in run_ids if run_id not in inbox)
         pending = (item for item in ballots if item.positions[dataset].answer == PENDING)
         if not (reviewed := list(itertools.islice(pending, _MAX_REVIEWED_COUNT))):
             return

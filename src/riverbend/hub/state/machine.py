@@ -164,6 +164,7 @@ class HubState:
     def _save_changes(self) -> None:
         self.runs.save_changes()
         self.receipts.save_changes()
+        self.ballots.save_changes()
 
     def flush(self) -> None:
         """Write what is kept only in memory until a checkpoint."""

@@ -6,7 +6,7 @@ until that answer, and twice for a moment. See journal/ballots.md.
 
 import collections
 import copy
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 import msgspec
 from msgspec.structs import replace
@@ -229,7 +229,9 @@ class PriceTable:
         """Note that an attempt has entered a phase."""
         if run.phase == Phase.RUNNING:
             if run.is_resumed:
-                self.count_running_run(run)
+                # BallotTable checks the other datasets.
+                hold = self.prices.get(run.id)
+                self.count_running_run(run, hold.charges if hold else ())
             if run.id in self.hold_ids:
                 # A check has no price, and has taken the id of an unpaid round.
                 self._delete_price(run.id)
@@ -239,15 +241,15 @@ class PriceTable:
             else:
                 self._delete_price(run.id)
 
-    def count_running_run(self, run: Run) -> None:
-        """Count a resumed or converted run. It gets no ballot, since hospitals may have paid."""
+    def count_running_run(self, run: Run, datasets: Container[str] | None = None) -> None:
+        """Count a resumed or converted run where it is pending: at datasets, by default all."""
         document = decode_document(run.signed)
         prices = RequestPrices(self._requests.load_document(document.request_id))
         if terms := prices.build_terms(document):
             charges = {
                 dataset: self.list_charges(terms, dataset)[0]
                 for dataset, answer in zip(terms.datasets, run.answers, strict=True)
-                if answer == PENDING
+                if answer == PENDING and (datasets is None or dataset in datasets)
             }
             self.add_price(run.id, terms, charges)
 

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from riverbend.owner.leader.deferred_runs import DeferredRunFetcher
 from riverbend.owner.leader.hub_link import HubLink
 from riverbend.protocol.encoding import encode
-from riverbend.protocol.hub_calls import PullWork, Work
+from riverbend.protocol.hub_calls import OUTAGE_SECONDS, DeferredRun, ListOpenRuns, PullWork, Work
 from riverbend.system.errors import UnavailableError
 from riverbend.system.retries import retry_while_unavailable
 from riverbend.system.timers import TIMER_RESOLUTION_SECONDS
@@ -33,6 +33,8 @@ _MAX_WINDOW_SIZE, _MAX_PULL_COUNT = 8, 2
 _IDLE_SECONDS = 1.0
 # The outstanding pulls ask for the bytes of two round trips and this long, or else for the minimum.
 _QUEUE_SECONDS, _MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES = 0.5, 2**15, 2**30
+# After an outage, runs whose deadline is this much later are served again, once per interval.
+_MIN_EXTENSION_SECONDS, _LIST_INTERVAL_SECONDS = 1.0, 0.5
 
 
 class _Reply(NamedTuple):
@@ -58,14 +60,19 @@ class PullStream:
     # When the last pull that does so was sent. It replaces the earlier ones and their gaps.
     _rewind_time = _last_run_time = -math.inf
     _timeout_seconds = _TIMEOUT_SECONDS
+    _answered_at = math.inf
 
     def __post_init__(self) -> None:
         self._fetcher = DeferredRunFetcher(self._link, self._handle_work)
         self._interim_replies = asyncio.Queue[_Reply]()
+        # The runs whose deadline an outage of the hub has extended, by its last list.
+        self._extended_ids: set[str] = set()
+        self._needs_list = asyncio.Event()
 
     def start_pulls(self) -> None:
         """Start the pull that never stops."""
         self._link.tasks.create_task(self._handle_interim_replies())
+        self._link.tasks.create_task(self._serve_extended_runs())
         self._add_pulls()
 
     def _add_pulls(self) -> None:
@@ -93,6 +100,9 @@ class PullStream:
     async def _handle_reply(self, reply: _Reply) -> None:
         link, work, answered_at = self._link, reply.work, reply.answered_at
         link.record_answer(answered_at)
+        if answered_at > self._answered_at + OUTAGE_SECONDS:
+            self._needs_list.set()
+        self._answered_at, self._clock = link.get_time(), work.clock
         call_count = 1 + int(link.estimator.round_trip_seconds / _CALL_INTERVAL_SECONDS)
         link.window_size = min(call_count, _MAX_WINDOW_SIZE)
         if work.previous_sequence > self._run_sequence:
@@ -101,6 +111,35 @@ class PullStream:
         # A late reply is used too: its deadlines count from answered_at.
         await self._handle_work(work := self._advance_cursors(work), answered_at)
         self._fetcher.add_work(work, answered_at)
+
+    def record_result(self, run_id: str) -> None:
+        """Note that a run has been served, perhaps under the deadline that it had at first."""
+        if run_id in self._extended_ids:
+            self._needs_list.set()
+
+    async def _list_open_runs(self) -> tuple[float, list[DeferredRun]]:
+        """Return the earliest time at which the hub can have written the list, and the list."""
+        link, call = self._link, ListOpenRuns(self._session)
+        sent_at = link.get_time()
+        return sent_at, await link.call_once(call, _TIMEOUT_SECONDS, link.estimator.report_seconds)
+
+    async def _serve_extended_runs(self) -> None:
+        link = self._link
+        while await self._needs_list.wait():
+            self._needs_list.clear()
+            last_sequence = self._run_sequence
+            sent_at, open_runs = await retry_while_unavailable(self._list_open_runs)
+            runs = [
+                run
+                for run in open_runs
+                if run.sequence <= last_sequence
+                if sent_at + run.remaining_seconds
+                > link.expiry_times.get(run.run_id, -math.inf) + _MIN_EXTENSION_SECONDS
+            ]
+            self._extended_ids = {run.run_id for run in runs}
+            if runs:
+                self._fetcher.add_work(Work([], 0.0, self._clock, deferred_runs=runs), sent_at)
+            await asyncio.sleep(_LIST_INTERVAL_SECONDS)
 
     def _build_pull(self) -> PullWork:
         link, estimator = self._link, self._link.estimator

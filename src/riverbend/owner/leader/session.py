@@ -132,9 +132,11 @@ class HubSession:
         )
         self._voter = Voter(
             *(credentials.identity.group, state, link, self._integrator, queue),
-            *(self._runs.reuser, self._reports.add_vote, self._get_latest_day),
+            *(self._runs.reuser, self._reports.add_vote, self._reports.request_heartbeat),
+            self._get_latest_day,
         )
-        PullStream(link, session.number, version, self._handle_work).start_pulls()
+        self._pulls = PullStream(link, session.number, version, self._handle_work)
+        self._pulls.start_pulls()
         link.tasks.create_task(self._reports.send_reports())
         await self._sync.return_records(self._reports.allow_receipts)
         await self._reports.is_complete.wait()
@@ -258,6 +260,7 @@ class HubSession:
 
     def _finish_run(self, run_id: str, result: str) -> None:
         self._run_results["deadline" if result.startswith("needs_deadline") else result] += 1
+        self._pulls.record_result(run_id)
         # At the deadline the hub excludes this owner by itself, unless a last hold still arrives.
         if result not in (HELD, "deadline"):
             self._link.tasks.create_task(self._decline_run(run_id, result))

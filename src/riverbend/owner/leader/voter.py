@@ -16,8 +16,9 @@ from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol.ballots import Vote, VoteRequest
 from riverbend.protocol.documents import RunDocument, get_owner
 from riverbend.protocol.encoding import decode
-from riverbend.protocol.hub_calls import Work
+from riverbend.protocol.hub_calls import REPORT_INTERVAL_SECONDS, Work
 from riverbend.system.errors import RiverbendError, UnavailableError
+from riverbend.system.timers import Timer
 
 _RETRY_SECONDS = 0.1
 
@@ -54,17 +55,34 @@ class Voter:
     _queue: DebitQueue
     _reuser: DrawReuser
     _on_vote: Callable[[Vote], None]
+    _request_heartbeat: Callable[[], None]
     # Returns RunTerms.day.
     _get_latest_day: Callable[[], int]
     # The numbers of the requests in the hub's last reply, which repeats each until its vote.
     _listed_numbers: set[int] = field(default_factory=set)
 
+    def __post_init__(self) -> None:
+        self._heartbeat_timer = Timer(self._send_heartbeat)
+        self._open_count = 0
+
+    def _send_heartbeat(self) -> None:
+        """A vote can await an integration, and the hub must not take that for silence."""
+        if self._open_count:
+            self._request_heartbeat()
+            self._heartbeat_timer.schedule_after(REPORT_INTERVAL_SECONDS)
+
     def set_requests(self, requests: list[VoteRequest]) -> None:
         """Start voting on the new ones among the requests that the hub awaits."""
         for request in requests:
             if request.number not in self._listed_numbers:
-                self._link.tasks.create_task(self._send_vote(request))
+                self._open_count += 1
+                self._heartbeat_timer.schedule_after(REPORT_INTERVAL_SECONDS)
+                task = self._link.tasks.create_task(self._send_vote(request))
+                task.add_done_callback(self._finish_vote)
         self._listed_numbers = {request.number for request in requests}
+
+    def _finish_vote(self, _task: object) -> None:
+        self._open_count -= 1
 
     async def _send_vote(self, request: VoteRequest) -> None:
         # A refund among them can make room for the run.
