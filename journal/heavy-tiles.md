@@ -63,7 +63,7 @@ One searched join is half of that, since its count is 20 times its time on these
 |---|---|
 | One region for all heavy patients of a dataset | A capacity for each partition needs a distance of 32 × 16,384 × L rows, which is 2.9 ms for every run of even the smallest hospital. One for all partitions makes every index scan pay for 6.7% of all rows. |
 | Laplace or Gaussian noise on the counts | At a total variation of 1/32, the shift that makes the count an upper bound is longer than the thresholds' distance. |
-| A light limit of 256, or one for each plan | At 150 million rows it saves about 170,000 counted steps, and adds about 128,000 as padding on each worker that has a part. Smaller hospitals only lose. |
+| A light limit of 256, or one for each plan | At 150 million rows it saves about 170,000 counted steps, and adds about 128,000 as padding on each worker that has a part. Smaller hospitals only lose. At the three largest hospitals of a burst on AVX2, scans and their imbalance took 70% of the workers' time and padding 7 to 11%, so it would gain an estimated tenth there. On AVX-512, where padding took 16 to 45%, it would lose. |
 | Running heavy tiles inside a round's margin | The noise's offset is exactly what makes it positive with a probability of 1 − 1e-16, so none of it is spare. |
 | Padding each tile only to its worst case less p / 2 | It needs classes with a secret order, whose partly filled tiles take back most of the gain. |
 | Sleeping in place of the spin | On a shared core, the wait then follows the real CPU time. |

@@ -67,7 +67,7 @@ These are for all 42 chunks of a segment of 7 million rows, on a saturated machi
 | The process is forked from the workers' template, and so imports nothing | 0.25 CPU s for each load | A load of 5,000 rows takes 20 to 60 ms in all |
 | It keeps freed memory, as that template does, and verifies the files' ranges itself | About 3 CPU s | 1.5 to 2.1, and up to 3.6 on pages that the host had taken back |
 | Padding for that | 7 s | 3.3 s |
-| A size class for snapshots below a secret threshold of 0.5 to 1 million rows | The same 3.3 s | 0.44 s |
+| A size class for snapshots below a secret threshold of 0.5 to 1 million rows | The same 3.3 s | 0.44 s, and 0.87 s with the filled pool below |
 
 A smaller class would pad the tests' datasets to milliseconds, but the highest patient would pass its threshold with a probability of over 1/32.
 Half of the remaining time is gathers, mostly cache misses in the index of diagnoses. Its order takes 0.45 s, again in each load that adds a column.
@@ -84,3 +84,23 @@ A restart would derive all tiles again. They now stay in another process's descr
 | The workers' template | It is killed with its node. |
 | One socket with the descriptors in flight | The holder would need only one descriptor. But the limit on descriptors in flight is for each user, and workers get their chunks the same way. |
 | Tiles in files | They would also survive a power loss, but take 2.3 times the disk while the interpreter needs the stored arrays. |
+
+On a machine of 32 cores, one hospital of 150 million rows was killed in a burst of 200 runs of `validation`, and restarted after 1 s. The commits alternated three times, with two bursts each, and no value was checked.
+
+| p99, s | Without a fault | With the restart |
+|---|---|---|
+| 517ed22c, which derives again | 0.84 to 1.48 | 24.7 to 28.8, and twice 175 or more runs were incomplete |
+| 49fb0ed7 | 0.59 to 1.38 | 5.1 to 6.2 |
+
+**It adds about 5 s, and the aim is 3.** The runs are pulled 3.1 to 3.3 s after the kill, which is the outage, the imports, the election and the hub's session.
+The backlog then takes 1.8 to 2.7 s, since each new worker spends about 0.9 CPU s more than a warm one. Emitting the 20 plans' IR again is 0.25 s of that; the rest was not profiled.
+The workers' CPU time without a fault hardly differed, at 0.66 to 0.88 against 0.64 to 0.82 ns per row. The earlier commit left plans with costly heavy tiles to the interpreter.
+
+## One patient in a load
+
+An independent test found that one pooled patient of 16,384 rows adds 524,288 slots to each layout, and so 13 to 28 ms. In a snapshot of 500,000 rows, a load was then late with a probability of 0.61 to 0.72, against 0.05 to 0.07 without her.
+The pool is now derived with empty steps up to its capacity. The same four loads then differ by 0.2 to 8 ms, on a saturated machine, and are shorter with her.
+A small snapshot keeps those steps, up to 60 MB for `visits`, so that mappings are equal too. A load of 5,000 rows now takes 30 to 40 ms for one column, and 0.25 s for all tiles.
+
+At the default limit of 100,000 rows, the same filling took 3 GB and 4 s for 3,000 rows of `omop`, so such schemas still have the leak.
+The cause is that a lone patient occupies 32 lanes. Storing the highest tile without its empty lanes would remove both that and the filling.

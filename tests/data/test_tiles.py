@@ -6,6 +6,7 @@ import tarfile
 import numpy as np
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 from riverbend.engine.synthetic import generate_batches
 from riverbend.model.schema import load_schema
@@ -33,14 +34,14 @@ from tests.formats.fixture import ARCHIVE_DIRECTORY
 ROW_LIMIT = SCHEMA.get_patient_row_limit()
 
 
-def write_visits(directory, row_counts, **options):
+def write_visits(directory, row_counts, schema=SCHEMA, **options):
     """Return a snapshot in which patient i has row_counts[i] rows."""
     table = generate_table(max(sum(row_counts), 1)).slice(0, sum(row_counts))
     table = table.set_column(
         0, "patient_id", pa.array(np.repeat(np.arange(len(row_counts)), row_counts))
     )
     return open_snapshot(
-        directory / write_snapshot(table.to_batches(), SCHEMA, directory, **options)
+        directory / write_snapshot(table.to_batches(), schema, directory, **options)
     )
 
 
@@ -233,6 +234,30 @@ def test_patient_changes_no_capacity_unless_she_passes_a_threshold(tmp_path):
     expected = compute_capacities([], b"a")
     assert compute_capacities([512], b"a") == compute_capacities([ROW_LIMIT], b"a") == expected
     assert compute_capacities([512] * 97, b"a") != expected
+
+
+@pytest.mark.parametrize(
+    "row_limit",
+    [ROW_LIMIT, pytest.param(100_000, marks=pytest.mark.xfail(reason="the pool is not filled"))],
+)
+def test_the_highest_patient_adds_no_slot_to_a_load(tmp_path, row_limit):
+    def count_slots(row_counts):
+        schema = replace(SCHEMA, patient_row_limit=row_limit)
+        snapshot, counts = write_visits(tmp_path, row_counts, schema, threshold_secret=b"a"), []
+        for layout in list_tile_layouts(schema):
+            tile_builder = builder.TileBuilder(snapshot.tile_source, 0, layout, fills_pool=True)
+            [(name, codes)] = tile_builder.build_arrays("visits", "age").items()
+            expected = snapshot.get_tile_set(0, layout).arrays[name]
+            np.testing.assert_equal(codes, np.pad(expected, (0, len(codes) - len(expected))))
+            np.testing.assert_equal(
+                tile_builder.omit_empty_steps("visits", {name: codes})[name], expected
+            )
+            counts.append(len(codes))
+        return counts
+
+    # The other patient's one row may differ, and so be in another index.
+    counts = np.array([count_slots([1, ROW_LIMIT]), count_slots([1])])
+    assert np.ptp(counts, axis=0).max() <= LANE_COUNT < ROW_LIMIT * LANE_COUNT < counts.min()
 
 
 def test_every_import_of_a_hospital_has_the_same_thresholds(tmp_path, monkeypatch):

@@ -14,7 +14,7 @@ from riverbend.storage import array_groups
 from riverbend.storage.array_groups import count_nominal_bytes
 from riverbend.storage.format import SnapshotError
 from riverbend.storage.sealed_chunks import SealedChunk, map_chunk
-from riverbend.storage.tiles import chunks
+from riverbend.storage.tiles import chunks, writer
 from riverbend.storage.tiles.groups import list_chunk_groups, select_tile_groups
 from riverbend.storage.tiles.layouts import list_tile_layouts
 from riverbend.system.errors import UnavailableError
@@ -45,7 +45,8 @@ def send_chunks(replica, worker, sender, groups):
 
 
 @pytest.mark.parametrize("schema_name", ["visits", "omop"])
-def test_chunks_of_separate_loads_make_up_the_tiles(tmp_path, channel, schema_name):
+def test_chunks_of_separate_loads_make_up_the_tiles(tmp_path, channel, monkeypatch, schema_name):
+    monkeypatch.setattr(writer, "is_small_snapshot", lambda _: False)
     replica = Replica(tmp_path, schema_name)
     worker, schema = WorkerChunks(replica.config, channel[1]), replica.snapshot.schema
     groups = enumerate(list_chunk_groups(schema))
@@ -116,12 +117,13 @@ def test_padding_of_a_load_follows_from_its_groups_and_size_class(
     monkeypatch.setattr(cache, "is_small_snapshot", lambda _: False)
     asyncio.run(replica.load_part(replica.create_cache(2**40), AGE_TILES, 0, 4))
     byte_count = cache.count_load_bytes(AGE_TILES.values())
-    assert skip_padding == [byte_count * 2**20 // 8_000_000, byte_count]
+    assert skip_padding == [byte_count * 2**21 // 8_000_000, byte_count]
 
 
 @pytest.mark.parametrize("is_small", [False, True])
 def test_only_public_sizes_decide_which_chunks_have_huge_pages(tmp_path, monkeypatch, is_small):
     monkeypatch.setattr(array_groups, "is_small_snapshot", lambda _: is_small)
+    monkeypatch.setattr(writer, "is_small_snapshot", lambda _: False)
     replica = Replica(tmp_path)
     loaded = asyncio.run(replica.load_part(replica.create_cache(2**40), AGE_TILES, 0, 4))
     # The bitmap of present rows is too small in any snapshot.

@@ -27,6 +27,8 @@ from riverbend.storage.tiles.tile_set import (
 )
 
 _NO_ROW = 2**31 - 1
+# With a patient_row_limit of 100,000, filling the pool took 3 GB and 4 s for any `omop` dataset.
+_MAX_FILLED_ROW_LIMIT = 20_000
 
 
 class _Members(NamedTuple):
@@ -45,9 +47,13 @@ class TileBuilder:
     """Builds one segment's arrays in one layout.
 
     The order follows from the snapshot alone, so that replicas can divide the tiles among them.
+    With fills_pool, empty steps follow the last tile until the pool has the size of its capacity.
+    Otherwise the time of a load would show one pooled patient, who can add half a million slots.
     """
 
-    def __init__(self, source: TileSource, segment_index: int, layout: TileLayout) -> None:
+    def __init__(
+        self, source: TileSource, segment_index: int, layout: TileLayout, fills_pool: bool = False
+    ) -> None:
         self._source, self._layout = source, layout
         layout_number = list_tile_layouts(source.manifest.schema).index(layout)
         self._patients = source.select_patients(segment_index, layout_number)
@@ -80,9 +86,17 @@ class TileBuilder:
             PARTITIONS_NAME: partition_bounds,
             CAPACITY_NAME: np.ravel([(x, pooled_capacity) for x in heavy_capacities]).astype("<u4"),
         }
+        pooled_tiles = _take_or_zero(is_pooled, self._lanes).reshape(-1, LANE_COUNT).any(axis=1)
+        tables = source.manifest.schema.list_tables()
+        limits = {table.table: table.get_patient_row_limit() for table in tables}
+        fills_pool &= max(limits.values()) <= _MAX_FILLED_ROW_LIMIT
+        # By table.
+        self._empty_step_counts: dict[str, int] = {}
         for name, counts in self._lane_counts.items():
-            offsets = np.append(0, counts.max(axis=1, initial=0).cumsum())
-            self.structure[get_offsets_name(name)] = offsets.astype("<u4")
+            heights = counts.max(axis=1, initial=0)
+            self.structure[get_offsets_name(name)] = np.append(0, heights.cumsum()).astype("<u4")
+            step_count = fills_pool * pooled_capacity * limits[name] // max(limits.values())
+            self._empty_step_counts[name] = max(step_count - int(heights[pooled_tiles].sum()), 0)
         # By table, per slot: its row, or _NO_ROW. Only the last table's is kept.
         self._slot_rows: Arrays = {}
 
@@ -100,18 +114,31 @@ class TileBuilder:
             zip(list_column_array_names(table_name, column), planes or [codes], strict=True)
         )
 
+    def omit_empty_steps(self, table_name: str, arrays: Arrays) -> Arrays:
+        """Return a result of build_arrays without the steps that fill the pool."""
+        step_count = int(self.structure[get_offsets_name(table_name)][-1])
+        total_count = max(step_count + self._empty_step_counts[table_name], 1)
+        return {name: x[: len(x) * step_count // total_count] for name, x in arrays.items()}
+
     def _locate_rows(self, table_name: str) -> NDArray[Any]:
         offsets = self.structure[get_offsets_name(table_name)].astype(np.int32)
-        tiles = np.repeat(np.arange(len(offsets) - 1), np.diff(offsets))
+        # The empty steps are one more tile, which has no members.
+        heights = np.append(np.diff(offsets), self._empty_step_counts[table_name])
+        first_entries, lane_counts = (
+            np.pad(item.reshape(-1, LANE_COUNT), [(0, 1), (0, 0)])
+            for item in (
+                _take_or_zero(self._members.first_entries[table_name], self._lanes),
+                self._lane_counts[table_name],
+            )
+        )
+        tiles = np.repeat(np.arange(len(heights)), heights)
         ordinals = (np.arange(len(tiles), dtype=np.int32) - offsets.take(tiles))[:, None]
-        first_entries = _take_or_zero(self._members.first_entries[table_name], self._lanes)
-        rows = first_entries.reshape(-1, LANE_COUNT).take(tiles, axis=0)
+        rows = first_entries.take(tiles, axis=0)
         rows += ordinals
-        if self._members.rows is not None:
+        if self._members.rows is not None and len(self._members.rows):
             rows = self._members.rows.take(rows, mode="clip")
         rows = rows.astype(np.intp, copy=False)
-        is_empty = ordinals >= self._lane_counts[table_name].take(tiles, axis=0)
-        np.copyto(rows, _NO_ROW, where=is_empty)
+        np.copyto(rows, _NO_ROW, where=ordinals >= lane_counts.take(tiles, axis=0))
         return rows.ravel()
 
     def _list_capacities(self, is_pooled: NDArray[Any], name: bytes) -> list[int]:

@@ -14,6 +14,7 @@ is one lane of one step, and has the index step * LANE_COUNT + lane. Codes are a
     TABLE/NAME#B    bitmap, per slot: bit B of the codes of any other column
 
 A bitmap is one 32-bit word per step, whose bit i is lane i. A slot without a row has the code 0.
+Steps without any row may follow the last tile.
 Every column is dense, and the month column is left out. Each array starts at a multiple of
 ARRAY_ALIGNMENT bytes, and is followed by at least FILE_PADDING readable bytes.
 

@@ -46,6 +46,8 @@ _LOAD_SECONDS, LOAD_SECONDS_PER_BYTE = 0.02, 1.2e-9
 # Deriving tiles adds the time of loading this multiple of their nominal size, and of these sizes
 # for the order of the base layout and for that of each index.
 _DERIVATION_FACTOR, _BASE_LAYOUT_BYTES, _INDEX_LAYOUT_BYTES = 1, 200_000_000, 700_000_000
+# A small snapshot has at most as many slots for its rows as for its filled pool.
+_SMALL_SLOT_COUNT = 2 * SMALL_ROW_COUNT
 # Verifying a chunk of the previous process takes this share of the time of a load.
 _RECOVERY_SHARE = 1 / 4
 # Those that no load has claimed are freed after this time.
@@ -421,7 +423,7 @@ class ArrayCache:
         try:
             byte_count = count_load_bytes(groups)
             if tile_groups and self._is_small(cache_id):
-                byte_count = byte_count * SMALL_ROW_COUNT // SEGMENT_ROW_COUNT
+                byte_count = byte_count * _SMALL_SLOT_COUNT // SEGMENT_ROW_COUNT
             await self._complete_loads(entries, byte_count, read_in_thread)
         except Exception as cause:
             error = self._report_failure(snapshot_id, cause)
