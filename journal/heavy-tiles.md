@@ -40,6 +40,7 @@ Let L be the number of layouts. A patient's height in a partition is her highest
 
 The offsets follow from the hospital's secret, so a repeated import draws nothing new.
 The bound over all patients is the earlier 1/32. But a patient of 200 rows now passes a threshold with up to 1.2%, where it was 0.04%, and the earlier capacity passed none while under a tenth of the rows were heavy.
+Release 0.5 had only the segments' thresholds, at her rows over 1.2 million. That rate would need a least capacity of 113,000 steps in every segment, twice the spin that this entry removes.
 
 ## Results
 
