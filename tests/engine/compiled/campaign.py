@@ -94,7 +94,11 @@ def compare_dataset(number, directory, instruction_sets=(), seeds=None):
         for seed in range(number * SEEDS_PER_DATASET, (number + 1) * SEEDS_PER_DATASET):
             if seeds and seed not in seeds:
                 continue
-            statistic, plan, batch = generate_batch(seed, family)
+            try:
+                statistic, plan, batch = generate_batch(seed, family)
+            except AssertionError:
+                yield seed, "not compared, since the generated SQL is refused"
+                continue
             context = f"{statistic.sql}\n{batch}"
             try:
                 for name in instruction_sets or [available[seed % len(available)]]:

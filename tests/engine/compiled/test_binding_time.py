@@ -65,6 +65,21 @@ def test_neighbours_have_equal_padded_times_and_cache_sizes(sql, neighbours, mon
     assert_same_sql(neighbours[1], sql, 3)
 
 
+def test_an_exception_for_each_text_is_counted(neighbours, monkeypatch):
+    def call_padded(function, arguments, lengths):
+        cost = derived.count_cost(function, arguments, lengths)
+        durations.append(cost.seconds / max(cost.length, 1))
+        return function(*arguments), cost.length
+
+    date, durations = "make_date(2020, ascii(procedure_code), 1)::VARCHAR", []
+    sql = f"SELECT count(*) FROM visits WHERE length({date} || procedure_code) > 5"
+    monkeypatch.setattr(derived, "call_padded", call_padded)
+    plan = compile_statistic(make_statistic(sql), neighbours[0].schema)
+    compile_here(plan, {}, neighbours[0]).execute({})
+    # One exception was measured to take 45 microseconds.
+    assert max(durations) > 45e-6
+
+
 @pytest.mark.parametrize(
     "key", ["number", "number // 2", "duplicate"], ids=["distinct", "expression", "duplicates"]
 )

@@ -48,6 +48,12 @@ from riverbend.system.errors import InvalidRequestError
 _logger = logging.getLogger(__name__)
 # The most time of passing one value to or from DuckDB, and of a simple operation for each argument.
 TRANSFER_SECONDS, _ARGUMENT_SECONDS = 1.5e-6, 5e-9
+# DuckDB raises and catches an exception for each row on which these or a date's function give NULL.
+_RAISING_OPERATORS = (
+    *("add", "subtract", "multiply", "integer_divide", "modulo", "abs", "add_months"),
+    *("sqrt", "ln", "log2", "log10", "round_product"),
+)
+_EXCEPTION_SECONDS = 1e-4
 # Beside its rows, a query takes at most this long, plus this many times a query without rows.
 _QUERY_SECONDS, _QUERY_FACTOR = 5e-4, 2
 # These are NULL exactly if an argument is, given that their integers are small constants.
@@ -123,6 +129,8 @@ def count_evaluation_seconds(node: Expression) -> float:
         durations = [*durations[:-1:2], max(*durations[1::2], durations[-1])]
     is_simple = isinstance(node, Operation) and name != "like"
     own_seconds = len(node.arguments) * _ARGUMENT_SECONDS
+    if name in _RAISING_OPERATORS or (isinstance(node, Call) and node.type.kind == "date"):
+        own_seconds += _EXCEPTION_SECONDS
     return sum(durations) + own_seconds + (0 if is_simple else get_text_call_seconds())
 
 
