@@ -16,12 +16,11 @@ from decimal import Decimal
 from functools import partial
 from pathlib import Path
 
-import msgspec
 import pyarrow
 import pyarrow.parquet
 
 from benchmarks.deployment import approve_requests, connect_user
-from benchmarks.options import parse_count
+from benchmarks.options import add_switch_options, apply_switches, parse_count
 from riverbend.client.asynchronous import AsyncClient
 from riverbend.deploy.local.cluster import LocalCluster, create_temporary_cluster
 from riverbend.deploy.provisioning import ClusterSettings
@@ -131,8 +130,7 @@ def main() -> None:
     parser.add_argument("--function", choices=("avg", "median"), default="median")
     parser.add_argument("--trials", type=parse_count, default=12)
     parser.add_argument("--linear", action="store_true", help="aggregate visits instead of pairs")
-    parser.add_argument("--scan-rounds", action="store_true", help="set scan_rounds")
-    parser.add_argument("--compiled-scans", action="store_true", help="set compiled_scans")
+    add_switch_options(parser)
     arguments = parser.parse_args()
     template = _LINEAR_SQL if arguments.linear else _PAIR_SQL
     queries = [template.format(arguments.function, index) for index in range(arguments.trials + 1)]
@@ -141,8 +139,7 @@ def main() -> None:
             Path(directory), arguments.rows, arguments.patient_rows, arguments.patients
         )
         settings = ClusterSettings(hospital_count=2, researcher_count=0, data_files=paths)
-        switches = {name: getattr(arguments, name) for name in ("scan_rounds", "compiled_scans")}
-        edit_config = partial(msgspec.structs.replace, **switches)
+        edit_config = partial(apply_switches, arguments=arguments)
         with create_temporary_cluster(settings, edit_config) as cluster, cluster.run():
             asyncio.run(_compare_hospitals(cluster, queries))
 

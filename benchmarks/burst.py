@@ -46,7 +46,7 @@ def _build_parser() -> argparse.ArgumentParser:
     parser.add_argument(
         "--shares-cores",
         action="store_true",
-        help="set shares_cores in a new cluster, which gives up the bound on answer time",
+        help="set shares_cores in a new cluster, which gives up the bound on load times",
     )
     parser.add_argument(
         "--trace",

@@ -17,7 +17,7 @@ from riverbend.engine.synthetic import split_row_counts
 from riverbend.system.configuration import NodeConfig
 
 _HUB_VOTER_COUNT = 3
-_SWITCHES = ("scan_rounds", "compiled_scans")
+_SWITCHES = ("compiled_scans",)
 _BURST_PRESET = {
     "rows": 1_200_000_000,
     "hospitals": 40,

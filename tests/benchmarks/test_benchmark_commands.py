@@ -124,10 +124,10 @@ def test_shared_hosts_get_workers_by_row_count(tmp_path):
 
 
 def test_provision_sets_the_given_switches(tmp_path):
-    options = "--rows 100 --hospitals 1 --researchers 1 --hosts a b c d --compiled-scans"
-    assert steps.main(f"provision {tmp_path} {options} --no-scan-rounds".split()) == 0
+    options = "--rows 100 --hospitals 1 --researchers 1 --hosts a b c d"
+    assert steps.main(f"provision {tmp_path} {options} --no-compiled-scans".split()) == 0
     config = LocalCluster(tmp_path).load_node_config("hospital-01-1")
-    assert (config.compiled_scans, config.scan_rounds) == (True, False)
+    assert not config.compiled_scans
 
 
 def test_comparison_script_replaces_examples_and_adds_frequent_patients(tmp_path):

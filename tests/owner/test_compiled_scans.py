@@ -69,9 +69,8 @@ def answer_runs(create_cluster, directory, monkeypatch, fault, **changes):
     return (directory / "calls").read_text().split()
 
 
-@pytest.mark.parametrize("scan_rounds", [False, True])
-def test_compiled_code_answers_all_runs(scan_rounds, create_cluster, tmp_path, monkeypatch):
-    calls = answer_runs(create_cluster, tmp_path, monkeypatch, "", scan_rounds=scan_rounds)
+def test_compiled_code_answers_all_runs(create_cluster, tmp_path, monkeypatch):
+    calls = answer_runs(create_cluster, tmp_path, monkeypatch, "")
     assert set(calls) == {"compilation", "compiled"}
     # Once on each node at most.
     assert calls.count("compilation") <= 3

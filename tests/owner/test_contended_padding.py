@@ -1,4 +1,4 @@
-"""Scans whose elapsed time includes waits, with shares_cores at its default."""
+"""Scans whose elapsed time includes waits for a core."""
 
 import math
 import random
@@ -7,6 +7,7 @@ import pytest
 
 from riverbend.owner.compute.arrays.placement import Placement
 from tests.simulation.hospital_model import (
+    COMPILED_SECONDS,
     HospitalModel,
     create_statistic,
     create_unmeasured_statistic,
@@ -17,13 +18,14 @@ def create_contended_hospital(seed, mean_slowdown=4):
     """Return a hospital whose scans take 1 to about 5 * mean_slowdown times their CPU time."""
     hospital, generator = HospitalModel(seed), random.Random(seed)
     hospital.draw_slowdown = lambda: 1 + generator.expovariate(1 / (mean_slowdown - 1))
-    hospital.outside_wait_seconds = 0.02
     return hospital
 
 
 def assert_bursts_complete(hospital, seed, burst_count):
     generator = random.Random(seed)
-    statistics = [create_unmeasured_statistic(generator.uniform(2e-4, 1e-3)) for _ in range(40)]
+    statistics = [
+        create_unmeasured_statistic(generator.uniform(0.2, 1) * COMPILED_SECONDS) for _ in range(40)
+    ]
     for _ in range(burst_count):
         works = []
         for index in range(300):
@@ -45,7 +47,6 @@ def test_burst_completes_on_starved_cores_that_could_scan_its_rows_in_time():
     assert_bursts_complete(create_contended_hospital(0, mean_slowdown=12), 0, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each burst widens the margins")
 def test_every_run_of_twelve_bursts_completes_on_contended_cores():
     assert_bursts_complete(create_contended_hospital(0), 0, 12)
 
@@ -56,19 +57,22 @@ def test_waits_do_not_raise_an_estimate_or_discard_a_result():
     work = hospital.submit_run(statistic, 0.02)
     hospital.run_for(30)
     assert hospital.get_wait(work) < math.inf
-    assert len(hospital.attempts) == 1
-    assert statistic.scan_seconds < 0.2
+    assert statistic.plan_generation == 0
+    assert statistic.cost.seconds < 0.2
 
 
 def test_a_costly_scan_is_split_on_contended_cores():
-    hospital, statistic = create_contended_hospital(0), create_unmeasured_statistic(3e-4)
+    hospital, statistic = (
+        create_contended_hospital(0),
+        create_unmeasured_statistic(COMPILED_SECONDS),
+    )
     for _ in range(20):
         hospital.submit_run(create_statistic(), 0.001)
     hospital.run_for(1)
     work = hospital.submit_run(statistic, 3)
     hospital.run_for(30)
     assert hospital.get_wait(work) < 30
-    assert 1.5 < statistic.scan_seconds < 6
+    assert 1.5 < statistic.cost.seconds < 6
 
 
 def test_a_pause_during_a_split_scan_leaves_later_runs_in_time():
@@ -82,11 +86,10 @@ def test_a_pause_during_a_split_scan_leaves_later_runs_in_time():
         assert pause_factor > 1 or hospital.get_wait(work) < 8
 
 
-@pytest.mark.parametrize("patient_seconds", [1e-3, 3e-3])
+@pytest.mark.parametrize("patient_seconds", [COMPILED_SECONDS, 3 * COMPILED_SECONDS])
 def test_the_margin_of_one_statistic_stops_growing_in_contended_bursts(patient_seconds):
     hospital, generator = HospitalModel(0), random.Random(0)
     hospital.draw_slowdown = lambda: 1 + generator.expovariate(1)
-    hospital.outside_wait_seconds = 0.01
     statistic = create_unmeasured_statistic(patient_seconds)
     for _ in range(6):
         works = []
@@ -100,7 +103,7 @@ def test_the_margin_of_one_statistic_stops_growing_in_contended_bursts(patient_s
 def start_contended_burst(is_divided, run_seconds=0.06):
     """Return a hospital of 12 workers 3 s into a burst, which takes about 190 * run_seconds."""
     hospital = HospitalModel(worker_count=4)
-    hospital.slowdowns, hospital.outside_wait_seconds = dict.fromkeys(hospital.workers, 5), 0.02
+    hospital.slowdowns = dict.fromkeys(hospital.workers, 5)
     statistics = [create_statistic(0.02, 0.05) for _ in range(40)]
     for statistic in statistics:
         statistic.placement = Placement(("a", "b", "c")) if is_divided else None
@@ -109,50 +112,46 @@ def start_contended_burst(is_divided, run_seconds=0.06):
         for index in range(300)
     ]
     hospital.run_for(3)
-    assert hospital.schedule.counts_core_waits()
     return hospital, works
 
 
 def delay_next_scan(hospital, slowdown):
-    """Give only the next scan of the first worker another slowdown, and return its attempt."""
-    worker, attempt_count = hospital.workers[0], len(hospital.attempts)
+    """Give only the first worker's next round another slowdown, and return that round."""
+    worker, round_count = hospital.workers[0], len(hospital.rounds)
     usual_slowdown, hospital.slowdowns[worker] = hospital.slowdowns[worker], slowdown
     for _ in range(10_000):
         hospital.run_for(0.001)
-        for attempt in hospital.attempts[attempt_count:]:
-            if attempt.worker == worker and not attempt.task.exact_parts:
+        for started in hospital.rounds[round_count:]:
+            if started.replica.name == worker.replica and 0 in started.worker_indexes:
                 hospital.slowdowns[worker] = usual_slowdown
-                return attempt
+                return started
     raise AssertionError(f"{worker} started no scan")
 
 
 @pytest.mark.parametrize(("is_divided", "slowdown"), [(False, 20), (True, 60)])
-def test_a_slow_scan_is_not_hedged_behind_a_backlog_on_contended_cores(is_divided, slowdown):
-    hospital, works = start_contended_burst(is_divided)
-    slow_attempt = delay_next_scan(hospital, slowdown)
-    hospital.run_for(30)
-    assert slow_attempt.padded_seconds > 8
-    assert max(map(hospital.get_wait, works)) < 15
-    assert not any(attempt.is_hedge for attempt in hospital.attempts)
+def test_a_slow_scan_adds_little_work_to_a_backlog_on_contended_cores(is_divided, slowdown):
+    def count_scanned_runs(slowdown):
+        hospital, works = start_contended_burst(is_divided)
+        delay_next_scan(hospital, slowdown)
+        hospital.run_for(30)
+        assert max(map(hospital.get_wait, works)) < 15
+        return sum(len(part.task.runs) / part.task.part_count for part in hospital.list_parts())
+
+    assert count_scanned_runs(slowdown) < 1.2 * 300
 
 
 @pytest.mark.parametrize("is_divided", [False, True])
 def test_a_stuck_scan_is_hedged_in_time_although_the_backlog_lasts(is_divided):
     hospital, works = start_contended_burst(is_divided, run_seconds=0.11)
-    stuck_attempt = delay_next_scan(hospital, math.inf)
+    delay_next_scan(hospital, math.inf)
     hospital.run_for(30)
-    [hedge] = [item for item in hospital.attempts if item.is_hedge]
-    assert hedge.job is stuck_attempt.job
-    assert hedge.start_time < (stuck_attempt.start_time + 30) / 2 + 1
     assert max(map(hospital.get_wait, works)) < 30
 
 
-def test_a_stuck_part_stays_on_a_contended_replica_that_completes_other_scans():
+def test_a_contended_burst_over_divided_segments_completes_despite_a_stuck_part():
     hospital, works = start_contended_burst(is_divided=True)
-    stuck_attempt = delay_next_scan(hospital, math.inf)
+    delay_next_scan(hospital, math.inf)
     hospital.run_for(30)
-    hedges = [item for item in hospital.attempts if item.is_hedge and item.job is stuck_attempt.job]
-    assert [hedge.worker.replica for hedge in hedges] == [stuck_attempt.worker.replica]
     assert max(map(hospital.get_wait, works)) < 20
 
 

@@ -19,9 +19,9 @@ def create_statistics(count, seconds=0.1):
 
 
 def list_windows(hospital, replica):
-    """Return the windows that a replica's jobs have read, without consecutive repetitions."""
-    tasks = (item.task for item in hospital.attempts if item.worker.replica == replica)
-    numbers = (x.part_index * WINDOW_COUNT // x.part_count for x in tasks if not x.exact_parts)
+    """Return the windows that a replica's rounds have read, without consecutive repetitions."""
+    tasks = (item.task for item in hospital.list_parts() if item.worker.replica == replica)
+    numbers = (x.part_index * WINDOW_COUNT // x.part_count for x in tasks)
     return [number for number, _ in itertools.groupby(numbers)]
 
 
@@ -34,11 +34,11 @@ def test_a_replica_reads_each_window_once_for_all_queued_runs(worker_count):
     assert [n for name in "abc" for n in list_windows(hospital, name)] == [*range(WINDOW_COUNT)]
 
 
-def test_a_replica_reads_at_most_two_windows_at_once():
+def test_a_replica_reads_one_window_at_once():
     hospital, [statistic] = HospitalModel(worker_count=8), create_statistics(1)
     work = hospital.submit_run(statistic, 0.03)
     hospital.run_for(0.0001)
-    assert [list_windows(hospital, name) for name in "abc"] == [[0, 1], [4, 5], [8, 9]]
+    assert [list_windows(hospital, name) for name in "abc"] == [[0], [4], [8]]
     hospital.run_for(1)
     assert hospital.get_wait(work) < 1
 
@@ -63,8 +63,7 @@ def test_other_workers_take_the_windows_of_one_that_fails(fault):
     hospital.slowdowns = dict.fromkeys(stuck_workers, math.inf)
     hospital.crashing_workers = set(workers) if fault == "crashing" else set()
     hospital.refusing_replicas = {"b"} if fault == "refusing" else set()
-    for worker in workers if fault == "absent" else ():
-        del hospital.schedule.workers[worker]
+    hospital.set_replicas("ac" if fault == "absent" else "abc")
     works = [hospital.submit_run(statistics[index % 5], 0.03) for index in range(40)]
     hospital.run_for(30)
     assert max(map(hospital.get_wait, works)) < 10

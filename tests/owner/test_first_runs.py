@@ -10,7 +10,8 @@ from riverbend.model.schema import load_schema
 from riverbend.owner.compute import driver as driver_module
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.driver import ComputeDriver
-from riverbend.owner.compute.padding.estimates import PaddedStatistic
+from riverbend.owner.compute.rounds.calls import RoundResult, ScanResult
+from riverbend.owner.compute.rounds.queue import Statistic
 from riverbend.owner.state.commands import Candidate
 from riverbend.protocol.encoding import encode
 from riverbend.storage.array_groups import list_array_groups
@@ -37,19 +38,19 @@ class Leader:
         snapshots = mock.Mock(list_snapshot_ids=lambda: frozenset([SNAPSHOT_ID]))
         code = mock.Mock(get_request=lambda name, _: SimpleNamespace(code_digest=name.encode()))
         peers = mock.Mock(list_peers=list, list_replicas=list)
-        self.driver = ComputeDriver(state, lambda _: None, code, workers, peers, snapshots)
+        gate = SimpleNamespace(start_round=self._start_round)
+        self.driver = ComputeDriver(state, lambda _: None, code, workers, peers, snapshots, gate)
         self.planned_ids = []
 
     def _call_worker(self, _, task):
-        if isinstance(task, tasks.PlanStatistic):
-            self.planned_ids.append(task.request_id)
-            group = GROUPS[int(task.request_id.partition("/")[2])]
-            reply = tasks.PlanLimits(1e-12, 1, numbered_groups=(group,), segment_count=2)
-        else:
-            reply = tasks.Computed([Candidate("", b"", b"", b"", b"")], b"", 0, 0)
-        future = asyncio.get_running_loop().create_future()
-        future.set_result(encode(reply))
-        return future
+        self.planned_ids.append(task.request_id)
+        group = GROUPS[int(task.request_id.partition("/")[2])]
+        reply = tasks.PlanLimits(1e-12, 1, numbered_groups=(group,), segment_count=2)
+        return asyncio.create_task(asyncio.sleep(0, encode(reply)))
+
+    def _start_round(self, _):
+        result = RoundResult(0, None, [ScanResult([Candidate("", b"", b"", b"", b"")])])
+        return asyncio.create_task(asyncio.sleep(0, result))
 
     async def run_statistic(self, name, group_index=0):
         request_id = f"{name}/{group_index}"
@@ -96,7 +97,7 @@ def test_statistic_that_reads_another_array_extends_the_selection():
 def test_leader_keeps_only_the_most_recently_run_statistics(monkeypatch):
     def count_statistics():
         gc.collect()
-        return sum(type(item) is PaddedStatistic for item in gc.get_objects())
+        return sum(type(item) is Statistic for item in gc.get_objects())
 
     async def list_planned_ids():
         leader, earlier_count = Leader(), count_statistics()

@@ -2,7 +2,7 @@
 
 from unittest import mock
 
-from riverbend.owner.compute.jobs import Batch
+from riverbend.owner.compute.rounds.queue import Batch
 from tests.simulation.hospital_model import HospitalModel, create_statistic
 
 
@@ -23,24 +23,17 @@ def count_calls(name):
 def test_a_round_reads_the_queue_a_few_times_however_many_statistics_it_has():
     hospital, _ = queue_costly_runs(50, 100)
     hospital.run_for(1)
-    with count_calls("get_single_job_seconds") as method:
+    with count_calls("estimate_seconds") as method:
         hospital.scheduler.advance(hospital.now)
-    assert hospital.schedule.jobs
+    assert hospital.scheduler.queue.list_rounds()
     assert 0 < method.call_count < 10 * 100
 
 
 def test_runs_that_are_cancelled_together_leave_the_queue_in_one_pass():
-    class CountingList(list):
-        pass_count = 0
-
-        def __iter__(self):
-            self.pass_count += 1
-            return super().__iter__()
-
     hospital, works = queue_costly_runs(1, 100)
-    queue = hospital.schedule.queue = CountingList(hospital.schedule.queue)
-    for work in works:
-        hospital.scheduler.cancel_work(work)
-    hospital.scheduler.advance(0)
-    assert not queue
-    assert queue.pass_count < 5
+    with count_calls("is_needed") as method:
+        for work in works:
+            hospital.scheduler.cancel_work(work)
+        hospital.scheduler.advance(0)
+    assert not hospital.scheduler.queue.batches
+    assert method.call_count < 5 * 100

@@ -58,8 +58,8 @@ def test_pair_statistic_is_padded_and_a_shorter_deadline_costs_nothing(cluster):
             return reasons[-1] != "deadline"
 
         wait_until(is_run_declined, 60)
-        assert reasons[-1] == "needs_deadline_7s"
-        assert "deadline of at least 7 s" in describe_exclusion(reasons[-1])
+        assert reasons[-1] == "needs_deadline_10s"
+        assert "deadline of at least 10 s" in describe_exclusion(reasons[-1])
         assert owner.get_budget(DATASET).spent == spent
 
 

@@ -1,22 +1,13 @@
-"""Ordinary traffic does not inflate a statistic's padding, and the noise keeps its bound."""
+"""Ordinary traffic does not inflate a statistic's padding."""
 
-import math
-
-import numpy as np
 import pytest
 
-from riverbend.owner.compute.padding.batches import BatchPadding
-from riverbend.owner.compute.padding.evidence import convert_overrun_count
-from riverbend.owner.compute.padding.noise import NOISE_SHIFT, TimeNoise
-from riverbend.owner.compute.tasks import Computed
+from riverbend.owner.compute.rounds.quotes import estimate_delay_seconds
 from tests.simulation.hospital_model import (
     HospitalModel,
     create_statistic,
     create_unmeasured_statistic,
 )
-
-# The sum of (patient_seconds / noise scale)**2 over all overruns of one statistic.
-MAX_EVIDENCE = 0.1262
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -30,105 +21,50 @@ def test_burst_completes_and_leaves_the_padding_unchanged(
     works = [hospital.submit_run(statistic, 0.005) for _ in range(run_count)]
     hospital.run_for(60)
     assert max(map(hospital.get_wait, works)) < 30
-    assert statistic.get_padded_duration(1, 1) == pytest.approx(margin_seconds)
+    assert estimate_delay_seconds(statistic) == pytest.approx(margin_seconds, rel=0.02)
 
 
 @pytest.mark.parametrize(("margin_seconds", "max_seconds"), [(0.0105, 0.06), (11.6, 29)])
 def test_padding_stays_usable_after_thousands_of_runs(margin_seconds, max_seconds):
     hospital, statistic = HospitalModel(), create_statistic(margin_seconds)
-    for _ in range(10_000):
+    for index in range(10_000):
+        hospital.day_count = index * 365 / 10_000
         hospital.submit_run(statistic, 0.0002)
         hospital.run_for(31)
-    assert statistic.get_padded_duration(1, 1) < max_seconds
-
-
-def sum_evidence(statistics, is_idle=False):
-    """Return the evidence of one overrun of each of statistics, in turn."""
-    evidence = 0.0
-    for statistic in statistics:
-        padding = BatchPadding(statistic, is_idle=is_idle)
-        padding.reserve_level()
-        padding.charge_overrun(padding.padded_duration)
-        padding.release_level()
-        evidence += (statistic.patient_seconds / padding.noise_scale) ** 2
-    return evidence
-
-
-@pytest.mark.parametrize("patient_seconds", [0.00025, 0.002, 0.06])
-def test_evidence_of_all_overruns_of_a_statistic_is_bounded(patient_seconds):
-    assert sum_evidence([create_unmeasured_statistic(patient_seconds)] * 100_000) < MAX_EVIDENCE
-
-
-@pytest.mark.parametrize(
-    ("durations", "max_evidence"), [((0.0001, 0.001, 0.012), 0.75), ((0.013, 0.06, 5), 0.22)]
-)
-def test_evidence_of_all_statistics_of_a_dataset_is_bounded(durations, max_evidence):
-    statistics = list(map(create_unmeasured_statistic, durations * 10_000))
-    for statistic in statistics:
-        statistic.dataset = statistics[0].dataset
-    evidence = sum_evidence(statistics) + sum_evidence(statistics, is_idle=True)
-    assert 0.9 * max_evidence < evidence < max_evidence
-
-
-@pytest.mark.parametrize("min_scale", [0.0005, 0.01, 0.09, 1])
-def test_expected_charge_covers_the_fisher_information_at_any_elapsed_time(min_scale):
-    noise, step = TimeNoise(12 * min_scale, min_scale), 0.01
-    for position in np.arange(-12, 70, 0.5):
-        seconds = noise.convert_to_seconds(position)
-        assert noise.convert_to_scales(seconds) == pytest.approx(position, abs=1e-9)
-        slope = (noise.convert_to_scales(seconds + 1e-6 * min_scale) - position) / 1e-6
-        outcomes = max(position, 0) + np.arange(step / 2, 20, step)
-        hazards = NOISE_SHIFT * np.exp(position - outcomes)
-        probabilities, hazard = hazards * np.exp(-hazards) * step, NOISE_SHIFT * math.exp(position)
-        information = probabilities @ (1 - hazards) ** 2 + hazard**2 * math.exp(-hazard)
-        charges = [noise.compute_charge_factor(noise.convert_to_seconds(n)) for n in outcomes]
-        # The two are equal if the noise does not widen, apart from the error of this sum.
-        assert 0.9999 < probabilities @ charges / (information * slope**2) < 2
-
-
-@pytest.mark.parametrize("patient_seconds", [0.0002, 0.0005, 0.06])
-def test_statistic_continues_from_the_evidence_of_its_overruns_before_an_upgrade(patient_seconds):
-    series = [[1.5 * (index + 4) for index in range(1000)]]
-    if patient_seconds > 0.0003:
-        series.append([3.5, 6.5, *(5 * index + 2.5 for index in range(2, 1000))])
-    for ratios in series:
-        for count, evidence in enumerate(np.cumsum(np.power(ratios, -2.0)), 1):
-            assert (
-                evidence
-                < 1.002 * convert_overrun_count(count, patient_seconds)
-                < 1.001 * MAX_EVIDENCE
-            )
+    assert estimate_delay_seconds(statistic) < max_seconds
 
 
 def test_concurrent_overruns_of_many_statistics_are_all_charged_within_the_bound():
-    hospital = HospitalModel(worker_count=64)
+    def record_charge(started, *arguments):
+        result = draw_result(started, *arguments)
+        if result.overrun_level is not None:
+            scale = started.call.noise_scale * 2**result.overrun_level
+            charges.append((started.call.sensitivity_seconds / scale) ** 2)
+            for scan in started.call.scans:
+                shift = started.call.sensitivity_seconds * len(scan.worker_indexes)
+                scale = scan.get_cpu_noise_scale(result.overrun_level, result.seconds)
+                charges.append((shift / scale) ** 2 * (not scan.measurement_scale))
+        return result
+
+    hospital, charges = HospitalModel(worker_count=8), []
+    draw_result, hospital.draw_result = hospital.draw_result, record_charge
     for index in range(100):
-        hospital.submit_run(create_unmeasured_statistic(0.001), 0.5, f"researcher-{index}")
-    hospital.run_for(30)
-    paddings = {attempt.job.batch.padding for attempt in hospital.attempts} - {None}
-    charges = dict.fromkeys((padding for padding in paddings if padding.has_overrun), 0.0)
-    for attempt in hospital.attempts:
-        padding = attempt.job.batch.padding
-        if padding and not attempt.is_hedge and attempt.padded_seconds > padding.padded_duration:
-            noise = TimeNoise(padding.padded_duration, padding.noise_scale)
-            factor = noise.compute_charge_factor(attempt.padded_seconds)
-            charges[padding] = max(charges[padding], factor * (0.001 / noise.min_scale) ** 2)
-    pools = list(map(hospital.evidence.get_pool, ("idle", "busy")))
-    assert len(charges) >= 100 and not any(pool.reservations for pool in pools)
-    assert sum(charges.values()) - 1e-9 < sum(pool.spent_evidence for pool in pools) < 0.75
+        hospital.submit_run(
+            create_unmeasured_statistic(0.001), 0.5 + index % 3, f"researcher-{index}"
+        )
+    hospital.run_for(60)
+    account = hospital.accounts["rounds/wide"]
+    assert 0 < sum(charges) < account.spent_evidence < account.terms.yearly_evidence
 
 
-def test_hedge_that_times_out_first_does_not_prevent_the_overrun():
+def test_round_is_charged_although_its_hedge_ends_first():
     hospital, statistic = HospitalModel(), create_statistic(0.07, 0.07)
-    hospital.slowdowns = dict.fromkeys(hospital.workers, math.inf)
-    hospital.submit_run(statistic, 1.0, timeout_seconds=0.15)
-    hospital.run_for(0.15)
-    first_attempt, hedge = hospital.attempts
-    for attempt in (hedge, first_attempt):
-        outcome = Computed([], b"", attempt.task.timeout_seconds, attempt.task.timeout_seconds)
-        hospital.scheduler.finish_attempt(attempt, outcome, hospital.now)
-    hospital.run_for(1)
-    assert statistic.overrun_count == 1
+    hospital.slowdowns = {hospital.workers[0]: 1000}
+    work = hospital.submit_run(statistic, 0.001)
+    hospital.run_for(0.5)
+    assert hospital.get_wait(work) < 0.5 and not statistic.account.spent_evidence
+    hospital.run_for(10)
+    assert statistic.account.spent_evidence > 0
 
 
 def test_equal_queued_run_does_not_show_whether_a_scan_finished_by_its_deadline():

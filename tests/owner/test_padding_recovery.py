@@ -1,12 +1,15 @@
 """Setup time is not multiplied by parts, long padding recovers, and deadlines use idle workers."""
 
+import itertools
 import math
 
 import pytest
 
 from riverbend.owner.compute.deadlines import compute_deadline_seconds
+from riverbend.owner.compute.rounds.quotes import estimate_delay_seconds
 from tests.owner.test_scheduler import list_count_waits
 from tests.simulation.hospital_model import (
+    COMPILED_SECONDS,
     HospitalModel,
     create_statistic,
     create_unmeasured_statistic,
@@ -39,7 +42,7 @@ def test_padding_recovers_from_one_run_that_took_minutes(patient_seconds):
     assert 60 < measure_wait(hospital, statistic, 200, timeout_seconds=1000) < 1000
     waits = [measure_wait(hospital, statistic, 0.05) for _ in range(30)]
     assert max(waits) < 30
-    assert statistic.scan_seconds <= 64 * statistic.get_margin_seconds(1)
+    assert statistic.cost.seconds < 1
 
 
 @pytest.mark.parametrize("worker_count", [1, 8])
@@ -72,7 +75,7 @@ def test_bursts_that_cannot_be_in_time_cost_few_overruns(worker_count):
         for _ in range(500):
             hospital.submit_run(statistic, 2)
         hospital.run_for(60)
-    assert statistic.get_margin_seconds(1) < 0.25 and measure_wait(hospital, statistic, 2) < 3
+    assert estimate_delay_seconds(statistic) < 0.25 and measure_wait(hospital, statistic, 2) < 3
 
 
 def count_late_runs(hospital, statistic, seconds, run_count):
@@ -82,7 +85,7 @@ def count_late_runs(hospital, statistic, seconds, run_count):
 
 
 def test_daily_bursts_on_a_correct_estimate_stay_in_time():
-    hospital, statistic = HospitalModel(), create_unmeasured_statistic(0.0004)
+    hospital, statistic = HospitalModel(), create_unmeasured_statistic(COMPILED_SECONDS)
     for _ in range(5):
         measure_wait(hospital, statistic, 0.3)
     for _ in range(20):
@@ -102,7 +105,7 @@ def test_attempts_to_lower_a_correct_estimate_keep_its_margin_short(seconds, is_
     hospital, statistic = HospitalModel(), create_unmeasured_statistic(0.0005)
     waits = [measure_wait(hospital, statistic, seconds) for _ in range(300)]
     assert {wait < 30 for wait in waits} == {is_in_time}
-    assert statistic.get_margin_seconds(1) < 0.3
+    assert estimate_delay_seconds(statistic) < 0.3
 
 
 @pytest.mark.parametrize("worker_count", [1, 2, 8])
@@ -129,27 +132,37 @@ def test_urgent_jobs_leave_workers_for_shorter_ones(worker_count):
     assert hospital.get_wait(works[0]) < 3 and max(map(hospital.get_wait, works)) < 15
 
 
-def test_very_long_jobs_keep_their_quarter_and_margin_if_their_deadlines_allow():
+def test_very_long_jobs_keep_one_replica_and_their_margin_if_their_deadlines_allow():
     hospital, statistic = HospitalModel(worker_count=2), create_statistic(11.6)
     works = [hospital.submit_run(statistic, 0.01, timeout_seconds=200) for _ in range(12)]
     hospital.run_for(200)
-    assert 12 * 11.6 < max(map(hospital.get_wait, works)) < math.inf
+    assert max(map(hospital.get_wait, works)) < math.inf
+    for first, second in itertools.pairwise(hospital.rounds):
+        assert second.start_time - first.start_time > 10
 
 
 def test_sorted_pairs_avoid_a_second_overrun_when_later_runs_take_longer():
     hospital, statistic = HospitalModel(), create_statistic(11.6)
-    assert measure_wait(hospital, statistic, 10.5) < 30 and statistic.overrun_count == 1
+    assert measure_wait(hospital, statistic, 10.5) < 30
     assert max(measure_wait(hospital, statistic, 24) for _ in range(20)) < 30
 
 
 def test_run_that_two_overruns_have_made_too_long_is_refused_at_once():
     hospital, statistic = HospitalModel(), create_statistic(11.6)
-    for seconds in (12, 40):
-        measure_wait(hospital, statistic, seconds, timeout_seconds=1000)
+    for seconds in (12, 100, 100):
+        measure_wait(hospital, statistic, seconds, 30 if seconds == 100 else 1000)
     work = hospital.submit_run(statistic, 0.01)
     hospital.run_for(0)
     deadline_seconds = compute_deadline_seconds(hospital.releases[work][1].padded_seconds)
     assert 30 < measure_wait(hospital, statistic, 0.01, deadline_seconds) < deadline_seconds
+
+
+def test_sorted_pairs_meet_the_default_deadline_after_a_pause_of_minutes():
+    hospital, statistic = HospitalModel(), create_statistic(11.6)
+    hospital.draw_stall_seconds = lambda *_: 300
+    measure_wait(hospital, statistic, 0.5, timeout_seconds=1000)
+    hospital.draw_stall_seconds = lambda *_: 0
+    assert max(measure_wait(hospital, statistic, 0.5) for _ in range(5)) < 30
 
 
 def test_one_stall_of_all_workers_does_not_leave_a_long_estimate():

@@ -30,19 +30,13 @@ def run_burst(hospital, placement, run_count=40):
 @pytest.mark.parametrize("segment_count", [3, 4, 125])
 def test_every_part_runs_where_its_segments_are(live_replicas, segment_count):
     hospital, placement = HospitalModel(worker_count=4), Placement(live_replicas)
-    workers = hospital.schedule.workers.items()
-    hospital.schedule.workers = {
-        item: ids for item, ids in workers if item.replica in live_replicas
-    }
+    hospital.set_replicas(live_replicas)
     assert run_burst(hospital, placement) < 2
-    for attempt in hospital.attempts:
-        task, replica = attempt.task, attempt.worker.replica
+    for part in hospital.list_parts():
+        task, replica = part.task, part.worker.replica
         preferred = set(placement.list_segments(replica, segment_count))
         assert len(preferred) <= segment_count / len(live_replicas) + 2
-        if not task.exact_parts:
-            assert preferred >= set(
-                list_part_segments(segment_count, task.part_index, task.part_count)
-            )
+        assert preferred >= set(list_part_segments(segment_count, task.part_index, task.part_count))
 
 
 @pytest.mark.parametrize("fault", ["stuck", "crashing", "refusing", "absent"])
@@ -52,8 +46,7 @@ def test_other_replicas_take_the_parts_of_one_that_fails(fault):
     hospital.slowdowns = dict.fromkeys(workers, math.inf if fault == "stuck" else 1)
     hospital.crashing_workers = workers if fault == "crashing" else set()
     hospital.refusing_replicas = {"b"} if fault == "refusing" else set()
-    for worker in workers if fault == "absent" else ():
-        del hospital.schedule.workers[worker]
+    hospital.set_replicas("ac" if fault == "absent" else "abc")
     assert run_burst(hospital, Placement(MEMBERS)) < 10
 
 
@@ -71,7 +64,7 @@ def test_local_cluster_holds_its_preferred_segments_within_the_machine(memory_by
 
 def test_late_parts_on_contended_cores_cause_no_load_on_another_replica():
     hospital, placement = HospitalModel(worker_count=4), Placement(MEMBERS)
-    hospital.slowdowns, hospital.shares_cores = dict.fromkeys(hospital.workers, 15), True
+    hospital.slowdowns = dict.fromkeys(hospital.workers, 15)
     statistics, works = [create_statistic(0.02, 0.05) for _ in range(40)], []
     for index in range(200):
         statistic = statistics[index % len(statistics)]
@@ -81,10 +74,8 @@ def test_late_parts_on_contended_cores_cause_no_load_on_another_replica():
         hospital.run_for(0.05)
     hospital.run_for(30)
     assert max(map(hospital.get_wait, works)) < 10
-    hedges = [attempt for attempt in hospital.attempts if attempt.is_hedge]
-    assert any(attempt.start_time > 2 for attempt in hedges)
-    for attempt in hedges:
-        assert attempt.worker.replica == attempt.job.batch.find_replica(attempt.task.part_index)
+    for worker, task, _, _ in hospital.list_parts():
+        assert worker.replica == placement.find_replica(task.part_index, task.part_count)
 
 
 def test_a_short_deadline_moves_the_part_of_a_paused_replica_in_time():

@@ -78,7 +78,7 @@ def start_run(snapshot_id, snapshot_ids, replies, slots=None):
     workers.call_worker.side_effect = [*futures, asyncio.Future()]
     code = mock.Mock(get_request=lambda *_: SimpleNamespace(code_digest=CODE_DIGEST))
     peers = mock.Mock(list_peers=list, list_replicas=list, refresh_statuses=mock.AsyncMock())
-    driver = ComputeDriver(state, commands.append, code, workers, peers, snapshots)
+    driver = ComputeDriver(state, commands.append, code, workers, peers, snapshots, mock.Mock())
     run = mock.Mock(request_id="request", researcher="rika", parameters={})
     task = tasks.ComputePartials(DATASET, snapshot_id, ["run"], b"")
     call = driver.compute_partial(task, run, asyncio.get_running_loop().time() + 60)
@@ -96,26 +96,6 @@ def test_run_that_waits_for_a_deleted_snapshot_is_returned_to_its_caller():
 
     with pytest.raises(UnavailableError, match="has been replaced"):
         asyncio.run(replace_snapshot())
-
-
-def test_new_leader_continues_from_the_evidence_that_another_statistic_has_spent():
-    state = OwnerHarness.create_empty().state
-
-    async def overrun_padding():
-        """Return the evidence that a new leader stores after the first overrun of a statistic."""
-        replies = [tasks.PlanLimits(0.03, 1), tasks.Computed([], b"", 4, 4)]
-        _, call, commands = start_run("new", {"new"}, replies, state.slots)
-        while not commands:
-            assert not (await asyncio.wait([call], timeout=0.01))[0]
-        call.cancel()
-        [command] = [item for item in commands if item.code_digest == b"evidence/long/"]
-        state.slots.raise_slot(YEAR, command)
-        return command.microseconds / 1e12
-
-    first, second = (asyncio.run(overrun_padding()) for _ in range(2))
-    assert first == pytest.approx(1 / 3.5**2)
-    # The second overrun has wider noise.
-    assert first < second < 1.7 * first
 
 
 def test_an_import_of_equal_rows_is_planned_again():

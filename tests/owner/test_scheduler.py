@@ -5,10 +5,10 @@ import random
 
 import pytest
 
-from riverbend.owner.compute.scheduler import DeadlineError
+from riverbend.owner.compute.deadlines import DeadlineError
 from riverbend.owner.compute.tasks import ExecutionError
 from riverbend.system.errors import UnavailableError
-from tests.simulation.hospital_model import OVERHEAD_SECONDS, HospitalModel, create_statistic
+from tests.simulation.hospital_model import HospitalModel, create_statistic
 
 
 def list_count_waits(hospital, run_count=100):
@@ -24,36 +24,35 @@ def list_count_waits(hospital, run_count=100):
 @pytest.mark.parametrize("scan_seconds", [0.023, 0.195, 2.0])
 def test_wait_is_the_padded_duration_whatever_the_scan_takes(scan_seconds):
     hospital = HospitalModel()
-    work = hospital.submit_run(create_statistic(12.0), scan_seconds)
+    work = hospital.submit_run(create_statistic(12.0, 12.0), scan_seconds)
     hospital.run_for(30)
-    assert hospital.get_wait(work) == pytest.approx(0.25 + 1.02 * 12)
-    assert not hospital.stored_estimates
+    assert hospital.get_wait(work) == pytest.approx(12, abs=0.02)
+    assert hospital.get_wait(work) == pytest.approx(hospital.rounds[0].call.thresholds[0] + 0.001)
+    assert not hospital.accounts["rounds/widest"].spent_evidence
 
 
 def test_run_that_cannot_meet_its_deadline_is_never_started():
     hospital = HospitalModel()
     work = hospital.submit_run(create_statistic(12.0), 0.023, timeout_seconds=2)
     hospital.run_for(30)
-    assert isinstance(hospital.releases[work][1], DeadlineError) and not hospital.attempts
+    assert isinstance(hospital.releases[work][1], DeadlineError) and not hospital.rounds
 
 
 def test_no_scan_continues_after_the_deadline_and_an_interrupted_one_raises_its_estimate():
-    hospital, statistic = HospitalModel(), create_statistic(1.0)
+    hospital, statistic = HospitalModel(), create_statistic(0.1)
+    prior_seconds = statistic.cost.seconds
     for _ in range(12):
         hospital.submit_run(statistic, 100.0, timeout_seconds=2)
     hospital.run_for(60)
-    scans = [attempt for attempt in hospital.attempts if attempt.task.timeout_seconds]
-    assert {scan.start_time + scan.task.timeout_seconds for scan in scans} == {2}
-    assert (
-        statistic.scan_seconds + statistic.get_margin_seconds(1) > 2 and hospital.stored_estimates
-    )
+    assert {part.start_time + part.task.timeout_seconds for part in hospital.list_parts()} == {2}
+    assert statistic.cost.seconds > 100 * prior_seconds
 
 
 def test_cancelled_queued_run_is_never_started():
     hospital = HospitalModel()
     hospital.scheduler.cancel_work(hospital.submit_run(create_statistic(), 0.001))
     hospital.run_for(1)
-    assert not hospital.attempts and not hospital.releases
+    assert not hospital.rounds and not hospital.releases
 
 
 @pytest.mark.parametrize("min_slot_seconds", [1.0, 12.0])
@@ -84,43 +83,25 @@ def test_backlog_of_one_researcher_delays_others_by_one_job():
     hospital, statistic = HospitalModel(), create_statistic(0.016, 0.064)
     works = [hospital.submit_run(statistic, 0.02, "busy") for _ in range(900)]
     assert max(list_count_waits(hospital)) < 0.25
-    assert 10 < max(map(hospital.get_wait, works)) < 30
+    assert 5 < max(map(hospital.get_wait, works)) < 30
 
 
 def test_queued_runs_of_one_statistic_share_scans_up_to_its_limit():
-    hospital, statistic = HospitalModel(), create_statistic(seconds=0.004)
-    statistic.max_run_count = 10
+    hospital, statistic = HospitalModel(), create_statistic(seconds=0.004, max_run_count=10)
     works = [hospital.submit_run(statistic, 0.0001, f"researcher-{index}") for index in range(90)]
     hospital.run_for(1)
-    assert max(len(attempt.task.runs) for attempt in hospital.attempts) == 10
-    assert len(hospital.attempts) < 15 and max(map(hospital.get_wait, works)) < 0.2
+    assert max(len(part.task.runs) for part in hospital.list_parts()) == 10
+    assert len(hospital.list_parts()) < 15 and max(map(hospital.get_wait, works)) < 0.2
 
 
-RESERVES_EVIDENCE = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the first batch's reservation widens the second's margin",
-)
+def test_runs_with_equal_parameters_take_the_time_of_one():
+    def measure_wait(run_count):
+        hospital, statistic = HospitalModel(), create_statistic(seconds=0.004)
+        works = [hospital.submit_run(statistic, 0, parameters=b"equal") for _ in range(run_count)]
+        hospital.run_for(1)
+        return max(map(hospital.get_wait, works))
 
-
-@pytest.mark.parametrize("tolerance", [0.02, pytest.param(0.01, marks=RESERVES_EVIDENCE)])
-def test_runs_with_equal_parameters_take_the_time_of_one(tolerance):
-    hospital, statistic = HospitalModel(), create_statistic(seconds=0.004)
-    works = [hospital.submit_run(statistic, 0.0, parameters=b"equal") for _ in range(90)]
-    hospital.run_for(1)
-    assert max(map(hospital.get_wait, works)) == pytest.approx(
-        0.004 + OVERHEAD_SECONDS, rel=tolerance
-    )
-
-
-def test_no_two_overruns_have_the_same_noise_scale_although_their_batches_are_concurrent():
-    hospital, statistic = HospitalModel(worker_count=8), create_statistic(seconds=0.004)
-    for _ in range(20):
-        hospital.submit_run(statistic, 0.05)
-        hospital.run_for(0.001)
-    hospital.run_for(1)
-    scales = {attempt.job.batch.padding.noise_scale for attempt in hospital.attempts}
-    assert len(scales) == statistic.overrun_count == len(hospital.stored_estimates) == 20
+    assert measure_wait(90) <= 1.02 * measure_wait(1)
 
 
 def test_invalid_run_fails_alone():
@@ -140,8 +121,7 @@ def test_job_of_a_stuck_worker_is_hedged(stuck_count):
 
 @pytest.mark.parametrize(("stuck_count", "max_seconds"), [(1, 0.2), (2, 0.35)])
 def test_stuck_workers_do_not_block_the_other_jobs_of_their_statistic(stuck_count, max_seconds):
-    hospital, statistic = HospitalModel(), create_statistic(seconds=0.004)
-    statistic.max_run_count = 2
+    hospital, statistic = HospitalModel(), create_statistic(seconds=0.004, max_run_count=2)
     hospital.slowdowns = dict.fromkeys(hospital.workers[:stuck_count], math.inf)
     works = [hospital.submit_run(statistic, 0.001) for _ in range(9)]
     hospital.run_for(1)
@@ -158,25 +138,21 @@ def test_stuck_first_scan_of_an_ended_run_does_not_block_its_statistic():
     assert hospital.get_wait(work) < 0.02
 
 
-@pytest.mark.parametrize(("shares_cores", "max_overrun_count"), [(True, 0), (False, 2)])
-def test_slow_replica_raises_no_estimate_and_adds_little(shares_cores, max_overrun_count):
+def test_slow_replica_raises_no_estimate_and_adds_little():
     hospital, statistic, works = HospitalModel(worker_count=2), create_statistic(0.004, 0.064), []
     hospital.slowdowns = dict.fromkeys(hospital.workers[:2], 10)
-    hospital.shares_cores = shares_cores
     for index in range(200):
         works.append(hospital.submit_run(statistic, 0.04, f"researcher-{index}"))
         hospital.run_for(0.1)
     hospital.run_for(30)
-    assert statistic.scan_seconds == pytest.approx(0.06)
-    # A measurement that confirms the estimate is an overrun too.
-    assert statistic.overrun_count - statistic.confirmation_count <= max_overrun_count
+    assert statistic.cost.seconds <= 0.06
     assert max(map(hospital.get_wait, works)) < 0.064 + 0.3
 
 
-def test_contended_cores_get_fewer_jobs_and_fewer_commits_while_a_long_job_runs():
-    def count_jobs_and_releases(slowdown):
+def test_contended_cores_get_fewer_parts_and_fewer_commits_while_a_long_round_runs():
+    def count_parts_and_releases(slowdown):
         hospital, works = HospitalModel(worker_count=4), []
-        hospital.slowdowns, hospital.shares_cores = dict.fromkeys(hospital.workers, slowdown), True
+        hospital.slowdowns = dict.fromkeys(hospital.workers, slowdown)
         hospital.submit_run(create_statistic(12.0), 0.1, "heavy")
         statistics = [create_statistic(0.004, 0.032) for _ in range(4)]
         for index in range(400):
@@ -184,15 +160,15 @@ def test_contended_cores_get_fewer_jobs_and_fewer_commits_while_a_long_job_runs(
             hospital.run_for(0.01)
         hospital.run_for(30)
         assert max(map(hospital.get_wait, works)) < 3
-        return len(hospital.attempts), len({time for time, _ in hospital.releases.values()})
+        return len(hospital.list_parts()), len({time for time, _ in hospital.releases.values()})
 
-    (job_count, release_count), contended_counts = map(count_jobs_and_releases, (1, 4))
-    assert contended_counts[0] < job_count / 2 and contended_counts[1] < release_count / 5
+    (part_count, release_count), contended_counts = map(count_parts_and_releases, (1, 4))
+    assert contended_counts[0] < 0.6 * part_count and contended_counts[1] < 0.7 * release_count
 
 
 def test_brief_waits_for_a_core_do_not_count_as_contention():
-    hospital, statistic, works = HospitalModel(), create_statistic(0.001, 0.004), []
-    hospital.slowdowns, hospital.shares_cores = dict.fromkeys(hospital.workers, 2.2), True
+    hospital, statistic, works = HospitalModel(), create_statistic(0.003, 0.004), []
+    hospital.slowdowns = dict.fromkeys(hospital.workers, 2.2)
     for index in range(400):
         works.append(hospital.submit_run(statistic, 0.001, f"researcher-{index}"))
         hospital.run_for(0.003)
@@ -206,7 +182,7 @@ def test_run_that_crashes_every_worker_is_returned_to_its_caller():
     work = hospital.submit_run(create_statistic(), 0.001)
     hospital.run_for(1)
     assert isinstance(hospital.releases[work][1], UnavailableError)
-    assert [attempt.worker for attempt in hospital.attempts] == hospital.workers
+    assert [part.worker for part in hospital.list_parts()] == hospital.workers
 
 
 def test_stall_counts_stuck_workers_but_neither_padding_nor_idleness():

@@ -145,23 +145,21 @@ def test_more_memory_gives_neither_fewer_workers_nor_fewer_plans(core_count):
 
 
 def test_plan_runs_only_on_the_workers_that_have_its_memory():
-    hospital, statistic = HospitalModel(worker_count=4), create_statistic()
-    hospital.schedule.memory_shares = dict.fromkeys("abc", divide_memory(8 * GIB, 4))
-    statistic.min_memory_bytes = 2 * GIB
+    hospital, statistic = HospitalModel(worker_count=4), create_statistic(min_memory_bytes=2 * GIB)
+    hospital.set_replicas("abc", divide_memory(8 * GIB, 4))
     works = [hospital.submit_run(statistic, 0.1) for _ in range(100)]
     hospital.run_for(30)
     assert max(map(hospital.get_wait, works)) < 30
-    assert {attempt.worker.worker_index for attempt in hospital.attempts} == {0}
+    assert {part.worker.worker_index for part in hospital.list_parts()} == {0}
 
 
 @pytest.mark.parametrize("large_worker_count", [0, 1])
 def test_shrunken_shares_fail_a_run_only_if_no_worker_has_its_memory(large_worker_count):
-    hospital, statistic = HospitalModel(worker_count=4), create_statistic()
-    hospital.schedule.memory_shares = dict.fromkeys("abc", divide_memory(128 * GIB, 4))
+    hospital, statistic = HospitalModel(worker_count=4), create_statistic(min_memory_bytes=2 * GIB)
+    hospital.set_replicas("abc", divide_memory(128 * GIB, 4))
     hospital.low_memory_workers = {
         worker for worker in hospital.workers if worker.worker_index >= large_worker_count
     }
-    statistic.min_memory_bytes = 2 * GIB
     works = [hospital.submit_run(statistic, 0.1) for _ in range(40)]
     hospital.run_for(30)
     outcomes = [hospital.releases[work][1] for work in works]
@@ -227,10 +225,9 @@ def test_worker_gives_the_same_partial_despite_an_engine_error(study, monkeypatc
 def test_long_jobs_leave_one_of_the_large_workers_for_short_ones():
     hospital, statistics = (
         HospitalModel(worker_count=8),
-        [create_statistic(11.6), create_statistic()],
+        [create_statistic(11.6, min_memory_bytes=2 * GIB), create_statistic(min_memory_bytes=GIB)],
     )
-    hospital.schedule.memory_shares = dict.fromkeys("abc", divide_memory(8 * GIB, 8))
-    statistics[0].min_memory_bytes, statistics[1].min_memory_bytes = 2 * GIB, GIB
+    hospital.set_replicas("abc", divide_memory(8 * GIB, 8))
     for _ in range(12):
         hospital.submit_run(statistics[0], 0.01, timeout_seconds=300)
     hospital.run_for(13)

@@ -4,27 +4,21 @@ import math
 
 import pytest
 
-from riverbend.owner.compute import tasks
-from riverbend.owner.compute.jobs import Work
 from tests.engine.cases import load_case
 from tests.examples import EXAMPLES_DIRECTORY
 from tests.owner.test_scheduler import list_count_waits
 from tests.simulation.hospital_model import (
-    SNAPSHOT_ID,
+    COMPILED_SECONDS,
     HospitalModel,
     create_statistic,
-    create_unmeasured_statistic,
 )
 
 SORTED_PAIRS_SECONDS = 11.6
-
-
-def submit_compilation(hospital, researcher, seconds, worker=None):
-    task = tasks.PlanStatistic("request", "hospital/visits", SNAPSHOT_ID)
-    work = Work(task, researcher, hospital.now, required_worker=worker)
-    hospital.other_seconds[work] = seconds
-    hospital.scheduler.add_work(work)
-    return work
+# Sealing one run takes 0.3 s.
+LARGE_RESULT = {"max_run_count": 1, "value_count": 100_000}
+NEEDS_WIDE_MARGINS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="such plans have wider margins than in release 0.5"
+)
 
 
 @pytest.mark.parametrize("replica", "abc")
@@ -44,10 +38,9 @@ def test_long_jobs_of_different_durations_leave_a_worker_for_short_ones():
 
 
 def test_time_for_noise_and_sealing_counts_toward_the_fair_share():
-    hospital, statistic = HospitalModel(), create_statistic(seconds=0.004)
-    statistic.max_run_count = 1
+    hospital, statistic = HospitalModel(), create_statistic(seconds=0.004, **LARGE_RESULT)
     for _ in range(600):
-        hospital.other_seconds[hospital.submit_run(statistic, 0.001, timeout_seconds=600)] = 0.3
+        hospital.submit_run(statistic, 0.001, timeout_seconds=600)
     hospital.run_for(15)
     assert max(list_count_waits(hospital)) < 0.5
 
@@ -56,7 +49,7 @@ def test_time_for_noise_and_sealing_counts_toward_the_fair_share():
 def test_slow_compilations_leave_a_worker_for_runs(is_planned_in_advance):
     hospital = HospitalModel()
     works = [
-        submit_compilation(hospital, "rika", 25, worker if is_planned_in_advance else None)
+        hospital.submit_planning(25, "rika", worker if is_planned_in_advance else None)
         for worker in hospital.workers
     ]
     assert max(list_count_waits(hospital)) < 0.02
@@ -66,7 +59,7 @@ def test_slow_compilations_leave_a_worker_for_runs(is_planned_in_advance):
 
 def test_slow_compilation_is_not_hedged_on_every_worker():
     hospital = HospitalModel()
-    submit_compilation(hospital, "rika", 25)
+    hospital.submit_planning(25, "rika")
     assert max(list_count_waits(hospital)) < 0.02
 
 
@@ -79,16 +72,13 @@ def test_runs_that_arrive_during_an_equal_long_scan_share_it(margin_seconds, sec
     other = hospital.submit_run(statistic, 0.01, timeout_seconds=60, parameters=b"other")
     hospital.run_for(60)
     assert max(map(hospital.get_wait, works)) < hospital.get_wait(works[0]) + 0.1 < 30
-    scans = [item.task for item in hospital.attempts if not item.task.exact_parts]
-    assert other.task.runs in [task.runs for task in scans]
+    assert other.task.runs in [part.task.runs for part in hospital.list_parts()]
 
 
 def test_sealing_of_runs_that_share_a_scan_counts_toward_the_fair_share():
-    hospital, statistic = HospitalModel(), create_statistic(2.5)
-    statistic.max_run_count = 1
+    hospital, statistic = HospitalModel(), create_statistic(2.5, **LARGE_RESULT)
     for _ in range(600):
-        work = hospital.submit_run(statistic, 0.001, timeout_seconds=600, parameters=b"equal")
-        hospital.other_seconds[work] = 0.3
+        hospital.submit_run(statistic, 0.001, timeout_seconds=600, parameters=b"equal")
     hospital.run_for(15)
     assert max(list_count_waits(hospital)) < 0.5
 
@@ -97,19 +87,25 @@ def test_draining_leader_starts_only_the_long_jobs_that_end_before_the_running_o
     hospital = HospitalModel(worker_count=4)
     hospital.submit_run(create_statistic(31), 0.01, timeout_seconds=60)
     hospital.run_for(1)
-    hospital.schedule.is_draining = True
+    hospital.scheduler.drain_long_works()
     works = [hospital.submit_run(create_statistic(n), 0.01, timeout_seconds=90) for n in (3, 40)]
     hospital.run_for(90)
     assert [hospital.get_wait(work) < math.inf for work in works] == [True, False]
 
 
-@pytest.mark.parametrize(("worker_count", "run_count"), [(1, 350), (2, 500), (1, 500)])
-def test_few_workers_finish_a_burst_of_an_example_on_an_average_dataset(worker_count, run_count):
+@pytest.mark.parametrize(
+    ("worker_count", "run_count", "is_compiled"),
+    [
+        *((1, 350, True), (2, 500, True), (1, 500, True), (2, 500, False)),
+        pytest.param(1, 500, False, marks=NEEDS_WIDE_MARGINS),
+    ],
+)
+def test_few_workers_finish_a_burst_of_an_example_on_an_average_dataset(
+    worker_count, run_count, is_compiled
+):
     plan, _ = load_case(EXAMPLES_DIRECTORY / "patient_level/multimorbidity.toml")
-    hospital, statistic = (
-        HospitalModel(0, worker_count),
-        create_unmeasured_statistic(plan.patient_seconds),
-    )
+    hospital = HospitalModel(0, worker_count)
+    statistic = hospital.create_statistic(COMPILED_SECONDS if is_compiled else plan.patient_seconds)
     works = [
         hospital.submit_run(statistic, 0.03 + 0.01 * (index % 8)) for index in range(run_count)
     ]
@@ -119,7 +115,7 @@ def test_few_workers_finish_a_burst_of_an_example_on_an_average_dataset(worker_c
 
 def test_long_job_on_contended_cores_starts_in_time_for_its_deadline():
     hospital, statistic = HospitalModel(), create_statistic(0.004, 0.032)
-    hospital.slowdowns, hospital.shares_cores = dict.fromkeys(hospital.workers, 8), True
+    hospital.slowdowns = dict.fromkeys(hospital.workers, 8)
     for index in range(300):
         hospital.submit_run(statistic, 0.015, f"researcher-{index}")
         hospital.run_for(0.1)
@@ -129,9 +125,10 @@ def test_long_job_on_contended_cores_starts_in_time_for_its_deadline():
     assert hospital.get_wait(work) < math.inf
 
 
-def test_idle_hospital_answers_twelve_distinct_runs_over_sorted_pairs():
+@pytest.mark.parametrize("run_count", [8, pytest.param(12, marks=NEEDS_WIDE_MARGINS)])
+def test_idle_hospital_answers_distinct_runs_of_long_margins(run_count):
     hospital, statistic = HospitalModel(worker_count=2), create_statistic(SORTED_PAIRS_SECONDS)
-    works = [hospital.submit_run(statistic, 0.01) for _ in range(12)]
+    works = [hospital.submit_run(statistic, 0.01) for _ in range(run_count)]
     hospital.run_for(30)
     assert max(map(hospital.get_wait, works)) < 30
 
@@ -139,14 +136,14 @@ def test_idle_hospital_answers_twelve_distinct_runs_over_sorted_pairs():
 def test_slow_compilations_of_several_researchers_leave_a_worker_for_runs():
     hospital = HospitalModel()
     for index in range(len(hospital.workers)):
-        submit_compilation(hospital, f"author-{index}", 25)
+        hospital.submit_planning(25, f"author-{index}")
     assert max(list_count_waits(hospital)) < 1
 
 
 def test_compilation_of_a_second_does_not_wait_for_one_of_a_minute():
     hospital = HospitalModel()
-    slow_work = submit_compilation(hospital, "author", 60)
+    slow_work = hospital.submit_planning(60, "author")
     hospital.run_for(20)
-    work = submit_compilation(hospital, "other", 1)
+    work = hospital.submit_planning(1, "other")
     hospital.run_for(100)
     assert hospital.releases[work][0] < 24 and slow_work in hospital.releases

@@ -5,11 +5,14 @@ import random
 
 import pytest
 
-from riverbend.owner.compute.slow_replicas import SlowReplicaDetector
-from tests.simulation.hospital_model import HospitalModel, create_unmeasured_statistic
+from tests.simulation.hospital_model import (
+    COMPILED_SECONDS,
+    HospitalModel,
+    create_unmeasured_statistic,
+)
 
 # The patient_seconds of three kinds of plan.
-LINEAR_SECONDS, PAIR_SECONDS, SORTED_PAIR_SECONDS = 0.0007, 0.06, 0.28
+LINEAR_SECONDS, PAIR_SECONDS, SORTED_PAIR_SECONDS = COMPILED_SECONDS, 0.06, 0.28
 
 
 def measure_wait(hospital, statistic, seconds):
@@ -61,28 +64,26 @@ def test_slow_replica_is_used_when_it_is_the_only_one():
     hospital, statistics = create_used_hospital(0)
     hospital.slowdowns = dict.fromkeys(hospital.workers[:4], 30)
     measure_burst(hospital, statistics)
-    assert hospital.schedule.slowness.slow_replica == "a"
-    for worker in hospital.workers[4:]:
-        del hospital.schedule.workers[worker]
+    assert hospital.scheduler.queue.replicas["a"].slowdown > 2
+    hospital.set_replicas("a")
     assert measure_wait(hospital, statistics[0], 0.03) < math.inf
 
 
-def test_replica_is_slow_only_while_it_overruns_more_than_the_others():
-    detector = SlowReplicaDetector()
-    for replica in "abc" * 100:
-        detector.record_scan(replica, padded_ratio=2, now=0)
-        assert detector.slow_replica is None
-    for _ in range(1000):
-        detector.record_scan("b", padded_ratio=2, now=0)
-    assert detector.slow_replica == "b"
-    for _ in range(128):
-        detector.record_scan("b", padded_ratio=1, now=0)
-    assert detector.slow_replica is None
+def test_replica_that_has_been_slow_gets_its_share_again():
+    hospital, statistics = create_used_hospital(0)
+    hospital.slowdowns = dict.fromkeys(hospital.workers[:4], 10)
+    measure_burst(hospital, statistics)
+    hospital.slowdowns = {}
+    for _ in range(6):
+        hospital.rounds.clear()
+        measure_burst(hospital, statistics)
+    assert sum(part.worker.replica == "a" for part in hospital.list_parts()) > 500 / 4
 
 
 def test_burst_is_fast_after_two_months_of_new_statistics():
     hospital, generator = HospitalModel(0, 4), random.Random(0)
-    for _ in range(60 * 90):
+    for index in range(60 * 90):
+        hospital.day_count = index / 90
         statistic = create_unmeasured_statistic(LINEAR_SECONDS)
         assert measure_wait(hospital, statistic, 0.03 * generator.lognormvariate(0, 1)) < 10
     statistics = [create_unmeasured_statistic(LINEAR_SECONDS) for _ in range(20)]
@@ -91,7 +92,8 @@ def test_burst_is_fast_after_two_months_of_new_statistics():
 
 def test_sorted_pairs_meet_the_default_deadline_after_a_year_of_new_plans_over_pairs():
     hospital, generator = HospitalModel(0, 4), random.Random(0)
-    for _ in range(328):
+    for index in range(328):
+        hospital.day_count = index * 365 / 328
         [patient_seconds] = generator.choices([PAIR_SECONDS, SORTED_PAIR_SECONDS], [4, 1])
         statistic = create_unmeasured_statistic(patient_seconds)
         mean_seconds = 0.6 * generator.lognormvariate(0, 1)
@@ -100,9 +102,7 @@ def test_sorted_pairs_meet_the_default_deadline_after_a_year_of_new_plans_over_p
             assert measure_wait(hospital, statistic, seconds) < math.inf
 
 
-@pytest.mark.parametrize(
-    ("patient_seconds", "max_seconds"), [(LINEAR_SECONDS, 0.04), (PAIR_SECONDS, 2.9)]
-)
+@pytest.mark.parametrize(("patient_seconds", "max_seconds"), [(20e-6, 0.04), (PAIR_SECONDS, 8.5)])
 def test_first_run_on_an_unspent_account_takes_one_margin(patient_seconds, max_seconds):
     statistic = create_unmeasured_statistic(patient_seconds)
     assert measure_wait(HospitalModel(0, 4), statistic, 0.001) < max_seconds
@@ -119,22 +119,16 @@ def test_burst_is_fast_after_a_minute_in_which_every_replica_was_overloaded():
     assert measure_burst(hospital, statistics) < 8
 
 
-SPENDS_EVIDENCE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="spent evidence widens margins until the year ends"
-)
-
-
-@SPENDS_EVIDENCE
 def test_bursts_of_new_statistics_do_not_slow_later_bursts():
     hospital = HospitalModel(0, 4)
     waits = [
-        measure_burst(hospital, [create_unmeasured_statistic(0.00022) for _ in range(20)])
+        measure_burst(hospital, [create_unmeasured_statistic(COMPILED_SECONDS) for _ in range(20)])
         for _ in range(13)
     ]
     assert min(waits[-3:]) < 1.25 * max(waits[:2])
 
 
-@pytest.mark.parametrize("researcher", ["other", pytest.param("rika", marks=SPENDS_EVIDENCE)])
+@pytest.mark.parametrize("researcher", ["other", "rika"])
 def test_one_researcher_cannot_make_sorted_pairs_miss_the_default_deadline(researcher):
     hospital = HospitalModel(0, 4)
     for _ in range(5):

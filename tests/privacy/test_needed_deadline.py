@@ -42,8 +42,8 @@ def test_busy_hospital_whose_padding_has_outgrown_the_default_states_a_deadline_
         compile_statistic(make_statistic(PAIR_SQL.format("median")), SCHEMA),
         HospitalModel(),
     )
+    hospital.load_account("rounds/widest", 0.125)
     statistic = create_unmeasured_statistic(plan.patient_seconds, 1)
-    statistic.account.spent_evidence = 3.5**-2 + 6.5**-2
     first, *_ = [hospital.submit_run(statistic, 0.01, timeout_seconds=1000) for _ in range(5)]
     work = hospital.submit_run(statistic, 0.01)
     hospital.run_for(1000)

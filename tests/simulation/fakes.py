@@ -221,10 +221,6 @@ def install_fakes(simulation):
             is_set=False, create_file=lambda: None
         ),
         "owner.node.SnapshotStore": FakeSnapshotStore,
-        "owner.compute.padded_dispatcher.random": SimpleNamespace(
-            SystemRandom=lambda: simulation.random
-        ),
-        "owner.compute.padded_dispatcher.time": SimpleNamespace(monotonic=lambda: simulation.now),
         "owner.compute.rounds.gate.random": SimpleNamespace(SystemRandom=lambda: simulation.random),
         "owner.compute.rounds.gate.time": clock,
         "owner.compute.rounds.gate.sleep_until": lambda time: asyncio.sleep(time - simulation.now),

@@ -1,134 +1,133 @@
-"""Answer times on neighbouring datasets. timing_campaign measures with more trials."""
+"""The attacks of timing_campaign, judged by the evidence that was charged."""
 
 import itertools
 import math
 import statistics
 
 import pytest
+from msgspec.structs import replace
 
-from riverbend.owner.compute.jobs import Attempt
-from riverbend.owner.compute.scheduler import Scheduler
+from riverbend.owner.compute.rounds import gate, layout
+from riverbend.owner.compute.work import WorkerId
 from tests.simulation.hospital_model import HospitalModel, create_statistic
-from tests.simulation.injection import Injection, inject_bug, replace_result
+from tests.simulation.injection import Injection, inject_bug
 from tests.simulation.timing_campaign import (
     CASES,
     COVERED_CASES,
+    LIGHT_CASE,
     STRATEGIES,
     compute_accuracy,
     list_log_ratios,
+    run_series,
 )
-from tests.simulation.timing_targets import TARGETS
 
-ADD_REPLY = "self._padder.add_reply(attempt, outcome, now)"
-
-
-def add_scan_time(finish_attempt, scheduler, attempt, outcome, now):
-    finish_attempt(scheduler, attempt, outcome, now + outcome.wall_seconds)
-
-
-def free_worker(finish_attempt, scheduler, attempt, outcome, now):
-    finish_attempt(scheduler, attempt, outcome, now)
-    scheduler.schedule.idle_times[attempt.worker] = scheduler.schedule.wake_time = now
-
-
-def free_worker_without_wakeup(finish_attempt, scheduler, attempt, outcome, now):
-    finish_attempt(scheduler, attempt, outcome, now)
-    scheduler.schedule.idle_times[attempt.worker] = now
-
-
-def cancel_hedge(finish_attempt, scheduler, attempt, outcome, now):
-    finish_attempt(scheduler, attempt, outcome, now)
-    attempt.job.hedge_time = math.inf
-
-
-# Each makes one decision read a scan's measured time.
-LEAKS = {
-    "the scan's time is not subtracted": (
-        "tuned",
-        Injection(Scheduler, "finish_attempt", add_scan_time),
-    ),
-    "a worker is free at its reply": (
-        "queued",
-        Injection(Scheduler, "finish_attempt", free_worker),
-    ),
-    "a reply prevents the hedge": ("hedge", Injection(Scheduler, "finish_attempt", cancel_hedge)),
-    "only an interrupted scan is repeated": (
-        "overrun",
-        replace_result(Attempt, "may_be_interrupted", False),
-    ),
+# One for each account.
+ACCOUNT_CASES = {
+    "ordinary": LIGHT_CASE,
+    "wide": COVERED_CASES["linear, the largest patient"],
+    "widest": COVERED_CASES["median over pairs, 1,500 rows"],
+    "widest, with a smaller stake": COVERED_CASES["mean over pairs, 1,500 rows"],
 }
+# Over twice the sampling error of the accuracy in 8 trials.
+TOLERANCE = 0.04
+
+
+def measure_accuracy(case, strategy):
+    """Return the best test's accuracy, and by how much it beats a Gaussian one with the charges."""
+    targets = [run_series(case, strategy, [n], bool(n % 2))[0] for n in range(8)]
+    accounts = [account for target in targets for account in target.hospital.accounts.values()]
+    assert all(item.spent_evidence < item.terms.yearly_evidence for item in accounts)
+    charged_evidence = sum(item.spent_evidence for item in accounts) / len(targets)
+    accuracy = compute_accuracy([[target.log_ratio] for target in targets])
+    return accuracy, accuracy - statistics.NormalDist().cdf(math.sqrt(charged_evidence) / 2)
 
 
 @pytest.mark.parametrize("strategy", STRATEGIES)
-@pytest.mark.parametrize("case", COVERED_CASES)
-def test_best_distinguisher_stays_within_the_documented_bound(case, strategy):
-    assert compute_accuracy(list_log_ratios(COVERED_CASES[case], strategy, trial_count=40)) < 0.61
+@pytest.mark.parametrize("case", ACCOUNT_CASES)
+def test_best_distinguisher_learns_no_more_than_was_charged(case, strategy):
+    accuracy, excess = measure_accuracy(ACCOUNT_CASES[case], strategy)
+    # The first is the documented bound for one statistic, plus the sampling error.
+    assert accuracy < 0.61 and excess < TOLERANCE
+
+
+def test_attack_exposes_a_sensitivity_that_is_four_times_too_low():
+    def divide_seconds(get_patient_seconds, request):
+        return get_patient_seconds(request) / 4
+
+    with inject_bug(Injection(layout.ScanRequest, "get_patient_seconds", divide_seconds)):
+        assert measure_accuracy(LIGHT_CASE, "tuned")[1] > TOLERANCE
+
+
+def keep_finished_scans(draw_result, call, elapsed_seconds, outcomes, generator):
+    result = draw_result(call, elapsed_seconds, outcomes, generator)
+    for index, parts in enumerate(outcomes):
+        if all(values := [part.exact_values for part in parts]):
+            fields = {"exact_parts": values, "part_versions": [b""] * len(values)}
+            result.scans[index] = replace(result.scans[index], **fields)
+    return result
+
+
+def add_elapsed_time(draw_result, call, elapsed_seconds, outcomes, generator):
+    result = draw_result(call, elapsed_seconds, outcomes, generator)
+    return replace(result, seconds=result.seconds + elapsed_seconds)
+
+
+@pytest.mark.parametrize(
+    ("strategy", "leak"), [("overrun", keep_finished_scans), ("tuned", add_elapsed_time)]
+)
+def test_replay_exposes_a_deliberate_leak(strategy, leak):
+    with (
+        inject_bug(Injection(gate, "draw_result", leak)),
+        pytest.raises((AssertionError, ValueError, KeyError, IndexError)),
+    ):
+        for seed in range(4):
+            run_series(ACCOUNT_CASES["wide"], strategy, [seed], has_patient=False)
 
 
 @pytest.mark.parametrize("strategy", ["queued", "deadline", "queued hedge"])
 def test_waits_for_a_core_reach_the_scheduler_only_noised(strategy):
     case = COVERED_CASES["linear, the largest patient"]._replace(patient_seconds=3e-5, slowdown=5)
-    assert compute_accuracy(list_log_ratios(case, strategy, trial_count=20)) < 0.61
-
-
-@pytest.mark.parametrize("strategy", STRATEGIES)
-def test_contended_cores_keep_the_documented_bound(strategy):
-    case = COVERED_CASES["linear, the largest patient"]._replace(outside_wait_seconds=0.05)
     assert compute_accuracy(list_log_ratios(case, strategy, trial_count=10)) < 0.61
 
 
-@pytest.mark.parametrize("design", TARGETS)
-def test_attacks_find_a_patient_who_adds_far_more_than_her_bound(design):
-    log_ratios = list_log_ratios(CASES["linear, 16 times p"], "tuned", 20, design=design)
-    assert compute_accuracy(log_ratios) > 0.72
-
-
-@pytest.mark.parametrize("leak", LEAKS)
-def test_replay_exposes_a_deliberate_leak(leak):
-    strategy, injection = LEAKS[leak]
-    with inject_bug(injection), pytest.raises((AssertionError, ValueError, KeyError)):
-        for case in COVERED_CASES:
-            list_log_ratios(COVERED_CASES[case], strategy, trial_count=10)
+def test_attacks_find_a_patient_who_adds_far_more_than_her_bound():
+    assert compute_accuracy(list_log_ratios(CASES["linear, 16 times p"], "tuned", 20)) > 0.72
 
 
 def measure_probe_start(scan_seconds):
-    """Return when the only worker starts its second job, if a run arrives during the first."""
-    hospital = HospitalModel()
-    for worker in hospital.workers[1:]:
-        del hospital.schedule.workers[worker]
-    hospital.submit_run(create_statistic(seconds=0.1), scan_seconds)
+    """Return when the only worker starts its second round, if a run arrives during the first."""
+    hospital = HospitalModel(replica_names="a")
+    hospital.submit_run(create_statistic(0.1, seconds=0.11), scan_seconds)
     hospital.run_for(0.02)
     hospital.submit_run(create_statistic(seconds=0.1), 0.001)
     hospital.run_for(2)
-    return hospital.attempts[1].start_time
+    return hospital.rounds[1].start_time
 
 
 def test_an_arrival_does_not_show_whether_a_padded_scan_has_ended():
-    assert measure_probe_start(0.01) == pytest.approx(measure_probe_start(0.06))
-    with inject_bug(Injection(Scheduler, "finish_attempt", free_worker_without_wakeup)):
-        assert measure_probe_start(0.01) == pytest.approx(0.02) != measure_probe_start(0.06)
+    assert measure_probe_start(0.01) == pytest.approx(measure_probe_start(0.04))
+    with inject_bug(Injection(gate, "draw_result", add_elapsed_time)):
+        assert measure_probe_start(0.01) != pytest.approx(measure_probe_start(0.04))
 
 
-def measure_idle_time(seed, has_patient, worker_index):
-    """Return when the slower worker of a hedged job takes the first of many queued probes."""
-    hospital = HospitalModel(seed, has_patient=has_patient)
-    slow_worker = hospital.workers[worker_index]
-    del hospital.schedule.workers[hospital.workers[2]]
-    hospital.extra_seconds[slow_worker] = 0.3
+def measure_idle_time(seed, has_patient, replica):
+    """Return when the slower replica of a hedged round takes the first of many queued probes."""
+    hospital = HospitalModel(seed, has_patient=has_patient, replica_names="ab")
+    hospital.extra_seconds[WorkerId(replica, 0)] = 0.3
     statistic = create_statistic(seconds=0.02)
-    hospital.submit_run(statistic, 0.1, patient_seconds=statistic.patient_seconds)
-    hospital.run_for(0.09)
-    assert len(hospital.attempts) == 2
+    hospital.submit_run(statistic, 0.15, patient_seconds=statistic.limits.patient_seconds)
+    hospital.run_for(0.14)
+    assert len(hospital.rounds) == 2
     for _ in range(20):
-        hospital.submit_run(create_statistic(seconds=0.1), 0.001)
+        hospital.submit_run(create_statistic(seconds=0.2), 0.19)
     hospital.run_for(2)
-    return next(item.start_time for item in hospital.attempts[2:] if item.worker == slow_worker)
+    return next(item.start_time for item in hospital.rounds[2:] if item.replica.name == replica)
 
 
-@pytest.mark.parametrize("worker_index", [0, 1], ids=["first attempt", "hedge"])
-def test_slower_attempt_frees_its_worker_at_a_noised_time(worker_index):
+@pytest.mark.parametrize("replica", "ab", ids=["first round", "hedge"])
+def test_slower_round_frees_its_replica_at_a_noised_time(replica):
     without_patient, with_patient = (
-        [measure_idle_time(seed, has_patient, worker_index) for seed in range(100)]
+        [measure_idle_time(seed, has_patient, replica) for seed in range(100)]
         for has_patient in (False, True)
     )
     pairs = itertools.product(without_patient, with_patient)
@@ -136,17 +135,19 @@ def test_slower_attempt_frees_its_worker_at_a_noised_time(worker_index):
 
 
 @pytest.mark.parametrize("excess_seconds", [-1e-9, 1e-9], ids=["finished", "interrupted"])
-@pytest.mark.parametrize("timeout_seconds", [0.05, math.inf], ids=["deadline", "CPU limit"])
+@pytest.mark.parametrize("timeout_seconds", [0.05, 30], ids=["deadline", "CPU limit"])
 def test_lookup_tables_are_rebuilt_whether_or_not_a_late_scan_was_interrupted(
     timeout_seconds, excess_seconds
 ):
-    hospital, statistic = HospitalModel(), create_statistic(seconds=0.008)
+    def start_run(seconds):
+        hospital, statistic = HospitalModel(replica_names="a"), create_statistic(seconds=0.008)
+        hospital.submit_run(statistic, seconds, timeout_seconds=timeout_seconds)
+        hospital.run_for(10)
+        return hospital, statistic
+
+    limit_seconds = min(start_run(0.001)[0].list_parts()[0].task.max_cpu_seconds, timeout_seconds)
+    hospital, statistic = start_run(limit_seconds + excess_seconds)
     hospital.submit_run(statistic, 0.001)
-    hospital.run_for(1)
-    limit_seconds = min(hospital.attempts[0].task.max_cpu_seconds, timeout_seconds)
-    hospital.submit_run(statistic, limit_seconds + excess_seconds, timeout_seconds=timeout_seconds)
     hospital.run_for(10)
-    hospital.submit_run(statistic, 0.001)
-    hospital.run_for(10)
-    assert hospital.attempts[1].task.plan_generation == 0
-    assert hospital.attempts[-1].task.plan_generation == 1
+    first, *_, last = hospital.list_parts()
+    assert (first.task.plan_generation, last.task.plan_generation) == (0, 1)

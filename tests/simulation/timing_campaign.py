@@ -1,6 +1,6 @@
 """Measures how well answer times tell a dataset with one patient from one without her.
 
-Usage: python -m tests.simulation.timing_campaign [--design rounds] [--trial-count 200]
+Usage: python -m tests.simulation.timing_campaign [--trial-count 200]
 
 The distinguisher is the likelihood-ratio test on every padded time, with exact knowledge of
 every scan's cost in both datasets. No observer does better, provided that the draws determine the
@@ -20,7 +20,7 @@ from riverbend.model.schema import load_schema
 from riverbend.query.compiler import compile_statistic
 from riverbend.system.cores import count_cores
 from tests.query.harness import make_statistic
-from tests.simulation.timing_targets import TARGETS
+from tests.simulation.timing_target import Target
 
 
 class Case(NamedTuple):
@@ -31,8 +31,6 @@ class Case(NamedTuple):
     # The elapsed time per CPU second on every worker, and then on the first replica's alone.
     slowdown: float = 1
     replica_slowdown: float = 1
-    # As in HospitalModel. With such waits, the scheduler treats the cores as contended.
-    outside_wait_seconds: float = 0.0
     # The bound p that the scheduler is given, in place of the compiler's.
     bound_seconds: float = 0.0
 
@@ -57,7 +55,7 @@ CASES = COVERED_CASES | {
     "mean over pairs, left out": Case(_PAIRS.format("avg"), 0.006),
     "linear, cores 2 times slower": Case(_LINEAR, 0.00015, slowdown=2),
     "linear, a replica 2 times slower": Case(_LINEAR, 0.00015, replica_slowdown=2),
-    "linear, contended cores": Case(_LINEAR, 0.00015, slowdown=4, outside_wait_seconds=0.05),
+    "linear, cores 4 times slower": Case(_LINEAR, 0.00015, slowdown=4),
     "linear, 2.6 times p": Case(_LINEAR, 0.0006),
     "linear, 16 times p": Case(_LINEAR, 0.0036),
 }
@@ -106,12 +104,10 @@ def _run_step(target, case, strategy, statistic, probe_statistic):
     hospital.run_for(100 + 100 * cost_seconds)
 
 
-def run_attack(
-    design, case, strategy, seed, has_patient, spent_evidence, year_share, replayed_draws=None
-):
+def run_attack(case, strategy, seed, has_patient, spent_evidence, year_share, replayed_draws=None):
     """Return the Target after one statistic has attacked it for year_share of a year."""
     worker_count = 8 if strategy in ("concurrent", "split") else 1
-    target = TARGETS[design](case, seed, worker_count, has_patient, spent_evidence, replayed_draws)
+    target = Target(case, seed, worker_count, has_patient, spent_evidence, replayed_draws)
     statistic = target.create_statistic(case.bound_seconds or _estimate_patient_seconds(case))
     probe_statistic = target.create_probe_statistic()
     target.hospital.submit_run(statistic, 0.0, timeout_seconds=1000)
@@ -134,11 +130,11 @@ def _check_equal_schedules(first, second):
         assert is_equal, f"equal draws gave the different events {event} and {other}"
 
 
-def run_series(design, case, strategy, seeds, has_patient):
+def run_series(case, strategy, seeds, has_patient):
     """Return the Target of each statistic of a series that lasts one year."""
     targets, spent_evidence = [], {}
     for seed in seeds:
-        attack = functools.partial(run_attack, design, case, strategy, seed)
+        attack = functools.partial(run_attack, case, strategy, seed)
         targets.append(target := attack(has_patient, spent_evidence, 1 / len(seeds)))
         # An infinite ratio means that the draws are impossible on the other dataset.
         if math.isfinite(target.log_ratio):
@@ -148,11 +144,11 @@ def run_series(design, case, strategy, seeds, has_patient):
     return targets
 
 
-def list_log_ratios(case, strategy, trial_count, statistic_count=1, design="jobs"):
+def list_log_ratios(case, strategy, trial_count, statistic_count=1):
     """Return the log-likelihood ratios of trial_count series of statistic_count statistics."""
     starts = range(0, trial_count * statistic_count, statistic_count)
     series = (
-        run_series(design, case, strategy, range(start, start + statistic_count), bool(index % 2))
+        run_series(case, strategy, range(start, start + statistic_count), bool(index % 2))
         for index, start in enumerate(starts)
     )
     return [[target.log_ratio for target in targets] for targets in series]
@@ -171,16 +167,15 @@ def compute_accuracy(log_ratios):
     return sum(1 / (1 + math.exp(-abs(total))) for total in totals) / len(totals)
 
 
-def _measure_accuracies(design, case, strategy, trial_count):
-    series = list_log_ratios(case, strategy, max(trial_count // 10, 2), 40, design)
-    singles = list_log_ratios(case, strategy, trial_count, 1, design)
+def _measure_accuracies(case, strategy, trial_count):
+    series = list_log_ratios(case, strategy, max(trial_count // 10, 2), 40)
+    singles = list_log_ratios(case, strategy, trial_count)
     samples = singles, [item[:10] for item in series], series
     return " ".join(f"{compute_accuracy(item):4.0%}" for item in samples)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--design", choices=TARGETS, default="jobs")
     parser.add_argument("--case", nargs="+", choices=CASES, default=CASES)
     parser.add_argument("--trial-count", type=int, default=200)
     parser.add_argument("--process-count", type=int, default=count_cores())
@@ -189,7 +184,7 @@ def main():
     print(f"{'':32}", *(f"{strategy:>14}" for strategy in STRATEGIES))
     with multiprocessing.Pool(options.process_count) as pool:
         for name in options.case:
-            arguments = [(options.design, CASES[name], s, options.trial_count) for s in STRATEGIES]
+            arguments = [(CASES[name], s, options.trial_count) for s in STRATEGIES]
             print(f"{name:32}", *pool.starmap(_measure_accuracies, arguments, 1), flush=True)
 
 

@@ -15,7 +15,7 @@ import random
 import statistics
 from typing import NamedTuple
 
-from tests.simulation.round_model import RoundHospital
+from tests.simulation.hospital_model import HospitalModel
 
 
 class Size(NamedTuple):
@@ -63,7 +63,7 @@ class YearSimulation:
         self._seed, self._generator = seed, random.Random(seed)
         self._stall_generator, self._is_in_burst = random.Random(seed + 1), False
         self._statistic_numbers = itertools.count(1)
-        self.hospital = hospital = RoundHospital(seed, size.worker_count)
+        self.hospital = hospital = HospitalModel(seed, size.worker_count)
         hospital.compute_scan_seconds = self._compute_scan_seconds
         self._segment_count = math.ceil(size.row_count / _SEGMENT_ROW_COUNT)
         hospital.draw_slowdown = self._draw_slowdown

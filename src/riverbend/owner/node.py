@@ -80,10 +80,8 @@ class OwnerNode(Node):
         code = ApprovedCode(lambda *key: self.state.governance.read_integrated_request(*key))
         default_count = choose_worker_count(read_memory_bytes(), count_cores())
         self._arrays = ArrayCache(config, self.snapshots)
-        worker_count = config.worker_count or default_count
-        if config.scan_rounds:
-            # The noise of a round assumes that no two of its workers share a core.
-            worker_count = min(worker_count, count_cores())
+        # The noise of a round assumes that no two of its workers share a core.
+        worker_count = min(config.worker_count or default_count, count_cores())
         self.workers = WorkerSupervisor(self._template, code, self._arrays, worker_count)
         self.replica.has_scanned_since = self.workers.may_have_worked_since
         witness = Witness(Path(config.witness_directory), f"{config.group}:sent", config.name)
@@ -92,7 +90,7 @@ class OwnerNode(Node):
         defer_command = self.debit_queue.defer_command
         gate = RoundGate(self.workers)
         fields = self.state, defer_command, code, self.workers, self.peers, self.snapshots
-        self.compute = ComputeDriver(*fields, gate if config.scan_rounds else None)
+        self.compute = ComputeDriver(*fields, gate)
         round_api = RoundApi(gate, self.workers, self.snapshots, self.replica.read_barrier)
         self.service.register(ExecuteRound, ["owner"], round_api.execute_round)
         self.hub = GroupClient(config.hub_addresses, self.credentials, HUB_GROUP, config.proxy)

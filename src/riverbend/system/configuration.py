@@ -63,12 +63,10 @@ class NodeConfig(IdentityFiles, frozen=True, kw_only=True, forbid_unknown_fields
     # An owner's memory for verified arrays, at their nominal sizes (docs/memory.md). 0 derives it
     # from the memory of the machine or of the control group.
     data_memory_bytes: Annotated[int, msgspec.Meta(ge=0)] = 0
-    # Whether padding ignores a scan's waits for a core, which can then reveal a patient. Turn it on
-    # only where many nodes share one machine, as in a local cluster: there, counting the waits
-    # makes a burst 2.5 times slower for the rest of the year (journal/timing-evidence.md).
+    # Whether the padding of loads ignores their waits for a core, which can then reveal the size of
+    # arrays. Turn it on only where many nodes share one machine, as in tests: there, each such wait
+    # lengthens later loads (journal/timing-evidence.md). Scans do not read it.
     shares_cores: bool = False
-    # Whether an owner schedules scans in rounds, whose padding does not grow during the year.
-    scan_rounds: bool = True
     # Whether an owner compiles plans to machine code. Without that, one patient adds about 30 times
     # as much to a scan, and the padding of rounds grows with it (journal/compiled-scans.md).
     compiled_scans: bool = True

@@ -1,4 +1,4 @@
-"""A hospital with scan_rounds, on real processes."""
+"""Rounds of two workers, on real processes."""
 
 import functools
 import os
@@ -30,7 +30,7 @@ REQUEST = {
 
 @pytest.fixture(scope="module")
 def cluster(create_module_cluster):
-    edit_config = functools.partial(msgspec.structs.replace, scan_rounds=True, worker_count=2)
+    edit_config = functools.partial(msgspec.structs.replace, worker_count=2)
     return create_module_cluster(hospital_count=1, edit_config=edit_config)
 
 

@@ -6,7 +6,6 @@ import statistics
 
 import pytest
 
-from riverbend.owner.compute.padding.evidence import MAX_POOL_EVIDENCE
 from riverbend.owner.compute.rounds import evidence, noise
 
 ORDER, TERMS = noise.RENYI_ORDER, evidence.ACCOUNT_TERMS
@@ -19,7 +18,7 @@ def compute_log_moment(shift):
 
 @pytest.mark.parametrize("sign", [1, -1])
 @pytest.mark.parametrize("level", [0, 1, 5])
-@pytest.mark.parametrize("stake", [1e-9, 1e-6, 1e-3, 0.01, noise.MAX_DRAW_EVIDENCE])
+@pytest.mark.parametrize("stake", [1e-9, 1e-6, 1e-3, 0.01, 0.02, 0.03, noise.MAX_DRAW_EVIDENCE])
 def test_charge_covers_the_renyi_divergence_of_a_draw(stake, level, sign):
     shift = sign / (noise.compute_noise_scale(1, stake) * noise.LEVEL_FACTOR**level)
     charge = noise.compute_level_evidence(stake, level)
@@ -57,7 +56,8 @@ def test_accounts_add_up_to_the_stated_bound():
     total, delta = sum(terms.yearly_evidence for terms in TERMS.values()), 0.8e-5
     epsilon = 3 * total + math.log1p(-1 / ORDER) - math.log(delta * ORDER) / (ORDER - 1)
     assert epsilon < 4.4
-    assert total < sum(MAX_POOL_EVIDENCE.values())
+    # The limit of release 0.5.
+    assert total < 0.97
 
 
 @pytest.mark.parametrize("name", TERMS)

@@ -11,11 +11,10 @@ import pytest
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.arrays.placement import Placement
 from riverbend.owner.compute.deadlines import DeadlineError
-from riverbend.owner.compute.jobs import WorkerId
 from riverbend.owner.compute.rounds import noise
+from riverbend.owner.compute.work import WorkerId
 from riverbend.system.errors import PermissionDeniedError
-from tests.simulation.hospital_model import SNAPSHOT_ID
-from tests.simulation.round_model import RoundHospital
+from tests.simulation.hospital_model import HospitalModel, set_cost
 from tests.simulation.timing_year import MACHINES, SIZES, YearSimulation, get_p99
 
 LIGHT_SECONDS, PAIRS_SECONDS = 5e-6, 0.276
@@ -24,9 +23,7 @@ LIGHT_SECONDS, PAIRS_SECONDS = 5e-6, 0.276
 def create_known_statistic(hospital, seconds, patient_seconds=LIGHT_SECONDS, **fields):
     """Return a statistic whose cost all replicas have measured."""
     statistic = hospital.create_statistic(patient_seconds, **fields)
-    statistic.cost.seconds, statistic.cost.variance = seconds, (seconds / 10) ** 2
-    statistic.cost.scan_count = statistic.cost.measurement_count = 10
-    statistic.used_workers.update(hospital.workers)
+    set_cost(statistic, seconds)
     return statistic
 
 
@@ -43,7 +40,7 @@ def list_part_segments(started, segment_count):
 @pytest.mark.parametrize("seed", range(30))
 def test_random_traffic_ends_and_every_round_has_noise_for_its_layout(seed):
     generator = random.Random(seed)
-    hospital = RoundHospital(seed, generator.choice([1, 2, 8]), replica_names="abc"[: 1 + seed % 3])
+    hospital = HospitalModel(seed, generator.choice([1, 2, 8]), replica_names="abc"[: 1 + seed % 3])
     bounds = [generator.choice([2e-6, 5e-6, 3e-5, 4e-4, 0.02]) for _ in range(6)]
     counts = (generator.choice([1, 3, 64]) for _ in bounds)
     items = [hospital.create_statistic(p, 4, max_run_count=next(counts)) for p in bounds]
@@ -98,20 +95,20 @@ def invert_noise_scale(shift, noise_scale):
 
 
 def test_lone_run_is_spread_over_one_node_and_needs_one_message():
-    hospital = RoundHospital(worker_count=8)
+    hospital = HospitalModel(worker_count=8)
     assert measure_wait(hospital, create_known_statistic(hospital, 0.08), 0.08) < 0.03
     [started] = hospital.rounds
     assert len(started.worker_indexes) == 8 and not hospital.side_attempts
 
 
 def test_long_scan_is_spread_over_all_nodes():
-    hospital = RoundHospital(worker_count=2)
+    hospital = HospitalModel(worker_count=2)
     assert measure_wait(hospital, create_known_statistic(hospital, 1.2), 1.2) < 0.4
     assert {started.replica.name for started in hospital.rounds} == set("abc")
 
 
 def test_equal_runs_are_scanned_once():
-    hospital = RoundHospital(replica_names="a")
+    hospital = HospitalModel(replica_names="a")
     statistic = create_known_statistic(hospital, 0.001)
     works = [hospital.submit_run(statistic, 0.001, parameters=b"") for _ in range(50)]
     hospital.run_for(1)
@@ -120,7 +117,7 @@ def test_equal_runs_are_scanned_once():
 
 
 def test_estimate_rises_and_falls():
-    hospital = RoundHospital(worker_count=2)
+    hospital = HospitalModel(worker_count=2)
     statistic, waits = hospital.create_statistic(LIGHT_SECONDS), []
     for seconds in (0.004, 0.08, 0.004):
         waits.append([measure_wait(hospital, statistic, seconds) for _ in range(300)][-20:])
@@ -129,7 +126,7 @@ def test_estimate_rises_and_falls():
 
 
 def test_scan_that_is_far_longer_than_expected_delays_others_only_briefly():
-    hospital = RoundHospital()
+    hospital = HospitalModel()
     short, long = (create_known_statistic(hospital, 0.002) for _ in range(2))
     long_work, works = hospital.submit_run(long, 12, "mallory"), []
     for _ in range(100):
@@ -142,7 +139,7 @@ def test_scan_that_is_far_longer_than_expected_delays_others_only_briefly():
 
 
 def test_backlog_of_one_researcher_delays_another_by_about_one_round():
-    hospital = RoundHospital(worker_count=2)
+    hospital = HospitalModel(worker_count=2)
     statistic = create_known_statistic(hospital, 0.05)
     backlog = [hospital.submit_run(statistic, 0.05, "mallory") for _ in range(1000)]
     hospital.run_for(2)
@@ -151,7 +148,7 @@ def test_backlog_of_one_researcher_delays_another_by_about_one_round():
 
 
 def test_wide_plans_leave_ordinary_runs_a_replica_and_their_evidence():
-    hospital = RoundHospital(worker_count=2)
+    hospital = HospitalModel(worker_count=2)
     ordinary = create_known_statistic(hospital, 0.01)
     usual_seconds = measure_wait(hospital, ordinary, 0.01)
     for patient_seconds in (0.0004, 0.005, PAIRS_SECONDS):
@@ -168,16 +165,27 @@ def test_wide_plans_leave_ordinary_runs_a_replica_and_their_evidence():
 
 
 def test_sorted_pairs_fit_the_default_deadline_and_a_shorter_one_is_refused_at_once():
-    hospital = RoundHospital()
+    hospital = HospitalModel()
     statistic = hospital.create_statistic(PAIRS_SECONDS)
     assert measure_wait(hospital, statistic, 0.5) < 28
     work = hospital.submit_run(statistic, 0.5, timeout_seconds=10)
     hospital.run_for(0.001)
-    assert 17 < hospital.releases[work][1].padded_seconds < 19
+    assert 20 < hospital.releases[work][1].padded_seconds < 28
+
+
+@pytest.mark.parametrize("patient_seconds", [0.06, PAIRS_SECONDS, 0.51])
+def test_pairs_usually_meet_the_deadline_that_release_0_5_asked_for(patient_seconds):
+    def is_in_time(seed):
+        hospital = HospitalModel(seed, worker_count=4)
+        statistic = hospital.create_statistic(patient_seconds)
+        seconds = math.ceil(43 * patient_seconds + 2)
+        return measure_wait(hospital, statistic, 0.5, timeout_seconds=seconds) < seconds
+
+    assert sum(map(is_in_time, range(100))) > 80
 
 
 def test_estimate_that_refuses_runs_is_measured_again():
-    hospital = RoundHospital()
+    hospital = HospitalModel()
     statistic = hospital.create_statistic(LIGHT_SECONDS)
     work = hospital.submit_run(statistic, 100, timeout_seconds=200)
     hospital.run_for(200)
@@ -191,15 +199,17 @@ def test_estimate_that_refuses_runs_is_measured_again():
 
 
 def test_round_with_a_stuck_worker_is_hedged_on_another_replica():
-    hospital = RoundHospital(worker_count=2)
+    hospital = HospitalModel(worker_count=2)
     statistic = create_known_statistic(hospital, 0.02)
     hospital.slowdowns[WorkerId("a", 1)] = math.inf
-    assert measure_wait(hospital, statistic, 0.02) < 0.12
+    work = hospital.submit_run(statistic, 0.02)
+    hospital.run_for(1)
+    assert hospital.get_wait(work) < 0.12
     assert measure_wait(hospital, statistic, 0.02) < 0.03
 
 
 def test_slow_replica_is_soon_avoided():
-    hospital = RoundHospital()
+    hospital = HospitalModel()
     statistic = create_known_statistic(hospital, 0.02)
     hospital.slowdowns[WorkerId("a", 0)] = 10
     waits = [measure_wait(hospital, statistic, 0.02) for _ in range(20)]
@@ -208,13 +218,13 @@ def test_slow_replica_is_soon_avoided():
 
 @pytest.mark.parametrize("fault", ["crashing_workers", "refusing_replicas"])
 def test_run_survives_one_faulty_replica(fault):
-    hospital = RoundHospital()
+    hospital = HospitalModel()
     getattr(hospital, fault).update([WorkerId("a", 0), "a"])
     assert measure_wait(hospital, create_known_statistic(hospital, 0.01), 0.01) < 0.1
 
 
 def test_error_of_a_majority_reaches_the_caller():
-    hospital = RoundHospital()
+    hospital = HospitalModel()
     hospital.refusing_replicas.update("ab")
     work = hospital.submit_run(hospital.create_statistic(LIGHT_SECONDS), 0.01)
     hospital.run_for(1)
@@ -222,7 +232,7 @@ def test_error_of_a_majority_reaches_the_caller():
 
 
 def test_invalid_run_fails_alone():
-    hospital = RoundHospital()
+    hospital = HospitalModel()
     statistic = create_known_statistic(hospital, 0.001)
     works = [hospital.submit_run(statistic, 0.001, is_invalid=n == 7) for n in range(30)]
     hospital.run_for(5)
@@ -233,9 +243,8 @@ def test_invalid_run_fails_alone():
 
 
 def test_large_plan_runs_only_on_workers_with_its_memory():
-    hospital = RoundHospital(worker_count=4)
-    workers = dict.fromkeys(hospital.workers, frozenset([SNAPSHOT_ID]))
-    hospital.scheduler.set_workers(workers, dict.fromkeys("abc", (2**32, 2**32, 2**28, 2**28)))
+    hospital = HospitalModel(worker_count=4)
+    hospital.set_replicas("abc", (2**32, 2**32, 2**28, 2**28))
     hospital.low_memory_workers = {worker for worker in hospital.workers if worker.worker_index}
     statistic = create_known_statistic(hospital, 0.04, min_memory_bytes=2**31)
     assert measure_wait(hospital, statistic, 0.04) < 1
@@ -243,7 +252,7 @@ def test_large_plan_runs_only_on_workers_with_its_memory():
 
 
 def test_slow_compilations_finish_and_leave_workers_to_runs():
-    hospital = RoundHospital(worker_count=2)
+    hospital = HospitalModel(worker_count=2)
     statistic, slow = (create_known_statistic(hospital, 0.005) for _ in range(2))
     hospital.compilation_seconds[slow] = 3
     plannings = [hospital.submit_planning(10, "mallory") for _ in range(4)]
@@ -257,7 +266,7 @@ def test_slow_compilations_finish_and_leave_workers_to_runs():
 
 
 def test_each_replica_scans_only_the_segments_that_it_holds():
-    hospital = RoundHospital(worker_count=2)
+    hospital = HospitalModel(worker_count=2)
     items = [create_known_statistic(hospital, 0.02, segment_count=3) for _ in range(5)]
     for item in items:
         item.placement = Placement(tuple("abc"))
@@ -269,7 +278,7 @@ def test_each_replica_scans_only_the_segments_that_it_holds():
 
 
 def test_beyond_memory_each_window_is_read_once_for_all_queued_runs():
-    hospital = RoundHospital(worker_count=2, replica_names="a")
+    hospital = HospitalModel(worker_count=2, replica_names="a")
     # These cannot share a round.
     bounds = [LIGHT_SECONDS, 1e-4, 4e-4] * 3
     items = [create_known_statistic(hospital, 0.02, p, segment_count=6) for p in bounds]
@@ -295,7 +304,7 @@ def test_fiftieth_burst_is_as_fast_as_the_first(machines):
 
 
 def test_one_statistic_cannot_spend_more_than_its_own_limit():
-    hospital = RoundHospital(replica_names="a")
+    hospital = HospitalModel(replica_names="a")
     hospital.load_account("rounds/ordinary", 0.0, deposit_count=20)
     statistic = hospital.create_statistic(LIGHT_SECONDS)
     for day_count in range(366):

@@ -15,13 +15,13 @@ from riverbend.owner.compute import tasks
 from riverbend.owner.compute.approved_code import ApprovedCode
 from riverbend.owner.compute.arrays.preloader import Preloader
 from riverbend.owner.compute.arrays.working_set import ReplicaResources, WorkingSet
-from riverbend.owner.compute.dispatcher import Dispatcher, PlacedStatistic, StatisticKey
-from riverbend.owner.compute.jobs import Work, WorkerId
 from riverbend.owner.compute.memory_shares import describe_shortage
-from riverbend.owner.compute.padded_dispatcher import PaddedDispatcher
+from riverbend.owner.compute.rounds.accounts import StatisticKey
 from riverbend.owner.compute.rounds.dispatcher import RoundDispatcher
 from riverbend.owner.compute.rounds.gate import RoundGate
+from riverbend.owner.compute.rounds.queue import Statistic
 from riverbend.owner.compute.supervisor import WorkerSupervisor
+from riverbend.owner.compute.work import Work, WorkerId
 from riverbend.owner.peers import Peers
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.owner.state.commands import Candidate, RaiseSlot
@@ -45,7 +45,7 @@ MAX_STATISTIC_COUNT = 4096
 
 class _Plan(NamedTuple):
     limits: tasks.PlanLimits
-    statistic: PlacedStatistic
+    statistic: Statistic
 
 
 class _RunSource(NamedTuple):
@@ -65,20 +65,18 @@ class ComputeDriver:
         workers: WorkerSupervisor,
         peers: Peers,
         snapshots: SnapshotStore,
-        gate: RoundGate | None = None,
+        gate: RoundGate,
     ) -> None:
-        """With a gate, scans are scheduled in rounds."""
         fields = state, defer_command, workers, peers, self._release_work, self._discard_replica
-        self._dispatcher: Dispatcher[Any] = (
-            RoundDispatcher(*fields, gate) if gate else PaddedDispatcher(*fields)
-        )
+        self._dispatcher = RoundDispatcher(*fields, gate)
+        self._scheduler = self._dispatcher.scheduler
         self._state = state
         self._workers = workers
         self._code = code
         self._peers = peers
         self._snapshots = snapshots
         self._loop = asyncio.get_running_loop()
-        # The last arguments of Dispatcher.set_workers.
+        # The last arguments of RoundDispatcher.set_workers.
         self._snapshot_ids: dict[WorkerId, frozenset[str]] = {}
         self._memory_shares: dict[str, tuple[int, ...]] = {}
         self._futures: dict[Work, asyncio.Future[Any]] = {}
@@ -103,14 +101,14 @@ class ComputeDriver:
 
     def get_queue_age_seconds(self) -> float:
         """Return how long the oldest queued work has waited."""
-        return self._dispatcher.get_queue_age_seconds()
+        return self._scheduler.get_queue_age_seconds(self._loop.time())
 
     def estimate_run_seconds(self, request_id: str, dataset: str) -> float:
         """Return the queue's age plus a run's least padded time, or infinity without a plan."""
         digest = self._code.get_request(request_id, dataset).code_digest
         if not (plan := self._plans.get(self._build_key(dataset, digest))):
             return math.inf
-        return self.get_queue_age_seconds() + self._dispatcher.estimate_run_seconds(plan.statistic)
+        return self.get_queue_age_seconds() + self._scheduler.estimate_run_seconds(plan.statistic)
 
     def estimate_worker_seconds(self, request_id: str, dataset: str) -> float | None:
         """Return for how long one more run of a backlog holds a worker, or None without a plan.
@@ -119,7 +117,7 @@ class ComputeDriver:
         """
         digest = self._code.get_request(request_id, dataset).code_digest
         plan = self._plans.get(self._build_key(dataset, digest))
-        return self._dispatcher.estimate_worker_seconds(plan.statistic) if plan else None
+        return self._scheduler.estimate_worker_seconds(plan.statistic) if plan else None
 
     def count_workers(self) -> int:
         """Return the number of workers on all running replicas, but at least 1."""
@@ -139,7 +137,7 @@ class ComputeDriver:
 
     def get_stall_seconds(self) -> float:
         """Return how long pending work has made no progress."""
-        return self._dispatcher.get_stall_seconds()
+        return self._scheduler.get_stall_seconds(self._loop.time())
 
     def has_backlog(self) -> bool:
         """Tell whether any work is unreleased. A worker's own state would reveal its scan time."""
@@ -221,7 +219,7 @@ class ComputeDriver:
     async def drain_long_jobs(self, timeout_seconds: float) -> bool:
         """Wait for the started long jobs, and start no longer one. Tell whether there were any."""
         deadline, has_waited = self._loop.time() + timeout_seconds, False
-        while (works := self._dispatcher.drain_long_works()) and self._loop.time() < deadline:
+        while (works := self._scheduler.drain_long_works()) and self._loop.time() < deadline:
             futures, has_waited = [self._futures[work] for work in works], True
             await asyncio.wait(futures, timeout=deadline - self._loop.time())
         return has_waited
@@ -256,10 +254,11 @@ class ComputeDriver:
         limits, statistic = plan
         array_groups = tuple(limits.array_groups)
         task = replace(task, array_groups=array_groups, publication_id=key.publication_id)
+        task = replace(task, patient_seconds=limits.patient_seconds)
         fields = run.researcher, arrival_time, deadline, key.snapshot_id
-        work = Work(task, *fields, parameters=encode(run.parameters), run_id=run.compute_id())
+        work = Work(task, *fields, parameters=encode(run.parameters))
         min_bytes = limits.min_memory_bytes
-        spare_seconds = deadline - arrival_time - self._dispatcher.estimate_run_seconds(statistic)
+        spare_seconds = deadline - arrival_time - self._scheduler.estimate_run_seconds(statistic)
         async with self._preloader.provide_memory(min_bytes, spare_seconds) as is_late:
             # The scheduler names the deadline that a late run needs.
             if not is_late:
@@ -280,7 +279,7 @@ class ComputeDriver:
             await asyncio.sleep(delay_seconds)
 
     def clear_slots(self) -> None:
-        """Read all padding from the log again, since another leader may have raised it."""
+        """Read all evidence from the log again, since another leader may have raised it."""
         self._plans.clear()
         self._placed_groups.clear()
         self._dispatcher.clear_accounts()
@@ -397,7 +396,7 @@ class ComputeDriver:
     async def _plan_statistic(
         self, key: StatisticKey, request_id: str, researcher: str, worker: WorkerId | None
     ) -> None:
-        """Have a worker plan a statistic, and read its padding from the log."""
+        """Have a worker plan a statistic, and read its evidence from the log."""
         task = tasks.PlanStatistic(
             request_id,
             key.dataset,
@@ -415,8 +414,14 @@ class ComputeDriver:
             raise NeedsImportError(
                 f"{key.dataset} may order text identifiers by length; import or confirm it"
             )
-        if key not in self._plans and task.is_interpreted == (key in self._interpreted_keys):
+        # A compiled plan's patient_seconds depends on the instruction set, and the largest counts.
+        known = self._plans[key].limits if key in self._plans else None
+        is_wider = known and known.max_part_count and limits.max_part_count
+        is_wider = is_wider and known and limits.patient_seconds > known.patient_seconds
+        if (not known or is_wider) and task.is_interpreted == (key in self._interpreted_keys):
             self._add_plan(key, _Plan(limits, self._dispatcher.create_statistic(key, limits)))
+        if worker and (plan := self._plans.get(key)):
+            plan.statistic.used_workers.add(worker)
 
     def _add_plan(self, key: StatisticKey, plan: _Plan) -> None:
         self._plans[key] = plan
@@ -444,7 +449,7 @@ class ComputeDriver:
         return None
 
     async def _run_dataset_work(
-        self, work: Work, request_id: str, dataset: str, statistic: PlacedStatistic | None = None
+        self, work: Work, request_id: str, dataset: str, statistic: Statistic | None = None
     ) -> Any:
         source = _RunSource(request_id, dataset, work.snapshot_id)
         if reason := self._find_obsolescence(source):
@@ -458,7 +463,7 @@ class ComputeDriver:
             if not works:
                 del self._works_by_source[source]
 
-    async def _run_work(self, work: Work, statistic: PlacedStatistic | None = None) -> Any:
+    async def _run_work(self, work: Work, statistic: Statistic | None = None) -> Any:
         future = self._futures[work] = self._loop.create_future()
         if len(self._futures) == 1:
             self.update_workers()

@@ -74,8 +74,11 @@ _SEARCH_SECONDS = 16e-9
 _FILTER_SEARCH_FACTOR = 2
 # The search for each pair that the bound on rows keeps.
 _RANKED_PAIR_SECONDS = 40e-9
-# An idle hospital pads a run to this many times the estimate, and needs this much time besides.
+# An idle hospital pads a run to at least this many times the estimate, and needs this much besides.
 _MIN_PADDING_RATIO, _RUN_OVERHEAD_SECONDS = 43, 2
+# The least padding often overruns. So an estimate that it does not fit into the default deadline
+# gets a deadline for the usual padding.
+_USUAL_PADDING_RATIO, _MAX_DEFAULT_PATIENT_SECONDS = 86, 0.65
 # All times are in nanoseconds. These are per row.
 _SIMPLE_TIME, _DOUBLE_TIME, _OPERATOR_TIME, _TEXT_TIME = 0.25, 4, 2, 1000
 _SLIDING_DISTINCT_TIME = 300
@@ -204,7 +207,9 @@ def has_ranked_join(
 
 def compute_min_deadline_seconds(patient_seconds: float) -> int:
     """Return the deadline that a run needs at an idle hospital, before any overrun."""
-    return math.ceil(_MIN_PADDING_RATIO * patient_seconds + _RUN_OVERHEAD_SECONDS)
+    is_long = patient_seconds > _MAX_DEFAULT_PATIENT_SECONDS
+    ratio = _USUAL_PADDING_RATIO if is_long else _MIN_PADDING_RATIO
+    return math.ceil(ratio * patient_seconds + _RUN_OVERHEAD_SECONDS)
 
 
 class _PatientTime:

@@ -10,6 +10,7 @@ The bound on answer time rests on these modules:
 noise      the distribution of a release time, and the evidence that one draw gives
 gate       executes a round on a node, and is the only reader of a measured time
 evidence   the accounts that bound all draws of a year
+accounts   their entries in the log
 layout     which worker scans which part, and so how much one patient can shift the round
 quotes     the noise scale that a stake buys for that shift
 
@@ -17,8 +18,10 @@ The others run on the leader, which sees only noised times, so any choice of the
 
 queue      the replicas, the statistics, and the batches in fair-share order
 costs      what noised times have shown about statistics and replicas
+estimates  how a round's result updates that
 selection  which queued runs and parts make up the next round
 scheduler  starts, hedges and completes rounds
 failures   whether failed work is attempted again
 side_tasks planning, verification and sealing, which read no rows
+dispatcher connects all that to the event loop and the replicas
 """

@@ -12,6 +12,8 @@ from riverbend.protocol.calls import Call
 from riverbend.protocol.encoding import Count
 
 MAX_LEVEL_COUNT = 8
+# A worker's CPU timer counts clock ticks, and so can fire this much before its limit.
+_CPU_TIMER_SLACK_SECONDS = 0.02
 _Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e7)]
 
 
@@ -20,17 +22,26 @@ class Scan(msgspec.Struct, frozen=True, array_like=True):
 
     task: tasks.ComputePartials
     worker_indexes: Annotated[list[Count], msgspec.Meta(min_length=1)]
-    # At level 0. Its noise has the level of the round's overrun.
+    # At level 0.
     cpu_noise_scale: _Seconds
     # If positive, its CPU time has noise of this scale instead, and is drawn in any case.
     measurement_scale: _Seconds = 0.0
     # False if the reply has exact values even for a scan of all parts.
     is_sealed: bool = True
 
-    def get_cpu_noise_scale(self, overrun_level: int | None) -> float:
-        """Return the scale of the noise on its CPU time, or 0 if that is not drawn."""
+    def may_reach_limit(self, seconds: float) -> bool:
+        """Tell whether a worker may interrupt a part that takes seconds."""
+        return seconds >= self.task.max_cpu_seconds - _CPU_TIMER_SLACK_SECONDS
+
+    def get_cpu_noise_scale(self, overrun_level: int | None, seconds: float) -> float:
+        """Return the scale of the noise on its CPU time, or 0 if that is not drawn.
+
+        seconds is the round's noised time. Wide noise would hide whether it has reached its limit.
+        """
         if self.measurement_scale or overrun_level is None:
             return self.measurement_scale
+        if self.may_reach_limit(seconds):
+            return self.cpu_noise_scale
         return self.cpu_noise_scale * math.pow(LEVEL_FACTOR, overrun_level)
 
     def __post_init__(self) -> None:
@@ -51,6 +62,8 @@ class ScanResult(msgspec.Struct, frozen=True, array_like=True):
     cpu_seconds: _Seconds = 0.0
     # The result of encode_error.
     error: bytes = b""
+    # The workers that have exited during their parts.
+    lost_worker_indexes: list[Count] = []
 
     def has_values(self) -> bool:
         """Tell whether the scan counts."""

@@ -23,11 +23,15 @@ from riverbend.owner.compute.rounds.noise import (
 MAX_STATISTIC_EVIDENCE = 0.126
 # This account pays for the CPU times that improve estimates, and has no plans of its own.
 MEASUREMENT_ACCOUNT_NAME = "rounds/measurements"
+# The share of a stake that pays for the scans' CPU times, which an overrun shows.
+CPU_SHARE = 1 / 12
 _YEAR_DAY_COUNT = 366
 # Without runs, the savings grow by this share of the accrual.
 _IDLE_ACCRUAL_SHARE = 3 / 4
 # A round stakes at most this share of the savings, and of what remains of the yearly limit.
 _MAX_STAKED_SHARE = 1 / 4
+# Only a round that has to meet a deadline stakes more than this.
+_MAX_USUAL_STAKE = 0.02
 # The sum of all waits is least if a stake grows with these powers of its sensitivity and deposits.
 _SENSITIVITY_EXPONENT, _DEPOSIT_EXPONENT = 2 / 3, 1 / 2
 # Stakes are constant while the savings exceed this share of their limit, so that a burst which
@@ -66,8 +70,8 @@ class AccountTerms(NamedTuple):
 # bursts of 400 runs, and accrues those of one a day. Deposits shrink only if more is really spent.
 ACCOUNT_TERMS = {
     "rounds/ordinary": AccountTerms(256e-6, 0.54, 1 / 6, 1 / 4, 90_000, 1 / 2, 150e-6, 12),
-    "rounds/wide": AccountTerms(0.012, 0.12, 1 / 3, 1 / 2, 160_000, 1, 300e-6, 12),
-    "rounds/widest": AccountTerms(math.inf, 0.13, 3 / 4, 2 / 3, 70_000, 1, 0.04, 8.5, True),
+    "rounds/wide": AccountTerms(0.012, 0.12, 1 / 3, 1 / 2, 30_000, 1, 300e-6, 12),
+    "rounds/widest": AccountTerms(math.inf, 0.13, 1, 1, 70_000, 1, 0.04, 11, True),
     MEASUREMENT_ACCOUNT_NAME: AccountTerms(0, 0.06, 1 / 4, 1, 1000, 0, 1, 0),
 }
 
@@ -80,7 +84,8 @@ def choose_account_name(patient_seconds: float) -> str:
 
 def derive_statistic_terms(terms: AccountTerms) -> AccountTerms:
     """Return the terms of one statistic's own account, which starts with the stakes of terms."""
-    initial_share = min(terms.initial_share * terms.yearly_evidence / MAX_STATISTIC_EVIDENCE, 3 / 4)
+    initial_share = terms.initial_share * terms.yearly_evidence / MAX_STATISTIC_EVIDENCE
+    initial_share = min(initial_share, max(terms.initial_share, 3 / 4))
     return terms._replace(yearly_evidence=MAX_STATISTIC_EVIDENCE, initial_share=initial_share)
 
 
@@ -135,7 +140,10 @@ class EvidenceAccount:
     def quote_stake(
         self, deposit_count: float, sensitivity_seconds: float, max_evidence: float
     ) -> Stake:
-        """Return the stake of a padded round that has no use for more than max_evidence."""
+        """Return the stake of a padded round that has no use for more than max_evidence.
+
+        An infinite sensitivity_seconds gives the largest stake.
+        """
         terms, deposit = self.terms, self.quote_deposits(deposit_count)
         share = math.pow(
             sensitivity_seconds / terms.unit_sensitivity_seconds, _SENSITIVITY_EXPONENT
@@ -144,6 +152,8 @@ class EvidenceAccount:
         savings = max(self._savings, 0)
         savings = min(share * min(savings, _AMPLE_SHARE * self._get_max_savings()), savings)
         evidence = deposit + _MAX_STAKED_SHARE * savings
+        if sensitivity_seconds < math.inf:
+            evidence = min(evidence, _MAX_USUAL_STAKE)
         evidence = max(min(evidence, max_evidence, self.get_max_stake()), deposit)
         scale_count = math.log(NOISE_SHIFT * evidence / deposit / _NOISE_OVERRUN_SHARE)
         # An overrun at the widest level spends less than the deposit.
@@ -161,12 +171,18 @@ class EvidenceAccount:
         self._savings -= stake.evidence - stake.deposit
         self._update_log()
 
-    def close_stake(self, stake: Stake, overrun_level: int | None) -> None:
-        """Spend or return a stake. A round without a reply counts as an overrun at level 0."""
+    def close_stake(
+        self, stake: Stake, overrun_level: int | None, is_past_limit: bool = False
+    ) -> None:
+        """Spend or return a stake. A round without a reply counts as an overrun at level 0.
+
+        If its noised time is_past_limit of a scan, that scan's CPU time was drawn at level 0.
+        """
         terms, day_count = self.terms, self._get_day_count()
-        charge = (
-            0.0 if overrun_level is None else compute_level_evidence(stake.evidence, overrun_level)
-        )
+        charge, cpu_evidence = 0.0, stake.evidence * CPU_SHARE * is_past_limit
+        if overrun_level is not None:
+            charge = compute_level_evidence(stake.evidence - cpu_evidence, overrun_level)
+            charge += cpu_evidence
         self._staked_evidence -= stake.evidence
         self.spent_evidence += charge
         self.change_count += 1

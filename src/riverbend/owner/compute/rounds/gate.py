@@ -21,8 +21,6 @@ from riverbend.system.futures import call_in_daemon_thread, discard_outcome
 from riverbend.system.tracing import Step, record_step
 from riverbend.transport.rpc import encode_error
 
-# A worker's CPU timer counts clock ticks, and so can fire this much before its limit.
-_CPU_TIMER_SLACK_SECONDS = 0.02
 # A round's workers are checked at this interval, and a stopped one is replaced.
 _STOP_CHECK_SECONDS = 0.1
 # A thread sleeps for this last part of a round.
@@ -43,16 +41,17 @@ def draw_result(
     results = []
     for scan, parts in zip(call.scans, outcomes, strict=True):
         if error := next((item for item in parts if isinstance(item, RiverbendError)), None):
-            results.append(ScanResult(error=encode_error(error)))
+            pairs = zip(scan.worker_indexes, parts, strict=True)
+            indexes = [index for index, item in pairs if isinstance(item, UnavailableError)]
+            results.append(ScanResult(error=encode_error(error), lost_worker_indexes=indexes))
             continue
         replies = [item for item in parts if isinstance(item, tasks.Computed)]
         cpu_seconds = 0.0
-        if noise_scale := scan.get_cpu_noise_scale(level):
+        if noise_scale := scan.get_cpu_noise_scale(level, seconds):
             cpu_seconds = add_noise(sum(map(_get_cpu_seconds, replies)), noise_scale, generator)
         # Noise is positive, so this holds for every scan that a worker has interrupted.
-        may_be_interrupted = seconds >= scan.task.timeout_seconds or (
-            min(seconds, cpu_seconds) >= scan.task.max_cpu_seconds - _CPU_TIMER_SLACK_SECONDS
-        )
+        may_be_interrupted = seconds >= scan.task.timeout_seconds
+        may_be_interrupted |= scan.may_reach_limit(min(seconds, cpu_seconds))
         if may_be_interrupted or not all(item.exact_values for item in replies):
             replies = []
         values = [item.exact_values for item in replies], [item.engine_version for item in replies]

@@ -15,13 +15,11 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from riverbend.owner.compute.jobs import WorkerId
 from riverbend.owner.compute.rounds.calls import ExecuteRound, Scan
 from riverbend.owner.compute.rounds.costs import weigh_runs
 from riverbend.owner.compute.rounds.evidence import EvidenceAccount, Stake
 from riverbend.owner.compute.rounds.noise import (
     DEVIATION_SCALE_COUNT,
-    LEVEL_FACTOR,
     compute_draw_evidence,
     compute_noise_scale,
 )
@@ -35,6 +33,7 @@ from riverbend.owner.compute.rounds.queue import (
 )
 from riverbend.owner.compute.rounds.quotes import Demand, Quote, quote_round
 from riverbend.owner.compute.tasks import ComputePartials
+from riverbend.owner.compute.work import WorkerId
 
 # The time of a part outside its scan, and the least that its scan should take.
 PART_OVERHEAD_SECONDS, _MIN_PART_SECONDS = 0.0005, 0.004
@@ -50,8 +49,8 @@ _CPU_LIMIT_SECONDS, _CPU_LIMIT_FACTOR, _CPU_LIMIT_SCALE_COUNT = 0.5, 4, 16
 # A round is hedged this long, and this many scales, after its expected time plus its load. A plan
 # that is new to a worker adds the last value.
 _HEDGE_SECONDS, _HEDGE_SCALE_COUNT, _PLANNING_SECONDS = 0.04, 2, 0.5
-# A round leaves this share of the time until its first deadline to the release of its runs.
-_RELEASE_SHARE = 0.05
+# A hedge waits this many times as long for its own hedge.
+_REPEATED_HEDGE_FACTOR = 4
 # The most that a task can state.
 _MAX_TASK_SECONDS = 1e7
 
@@ -230,9 +229,8 @@ def build_round(requests: Sequence[ScanRequest], replica: Replica, queue: RunQue
         needs_planning |= not workers <= batch.statistic.used_workers
     statistics = [item.batch.statistic for item in requests]
     other_seconds = max(item.get_window_load_seconds() for item in statistics)
-    deadline = min(item.batch.works[0].deadline for item in requests)
     fields = load_seconds + other_seconds, deviation_seconds, replica.slowdown, replica.scale_factor
-    max_seconds = (1 - _RELEASE_SHARE) * (deadline - now)
+    max_seconds = min(item.batch.get_max_seconds(now) for item in requests)
     quote = quote_round(
         statistics, Demand(deposit_count, sensitivity_seconds, *fields, max_seconds)
     )
@@ -242,14 +240,13 @@ def build_round(requests: Sequence[ScanRequest], replica: Replica, queue: RunQue
         shift = len(worker_indexes) * sensitivity_seconds
         shift += request.get_patient_seconds() * (len(requests) > 1)
         scale = compute_noise_scale(shift, quote.get_cpu_evidence() / len(requests))
-        max_scale = scale * LEVEL_FACTOR ** (len(quote.list_thresholds()) - 1)
         measurement_scale, statistic = 0.0, request.batch.statistic
         if all(account is not statistic.own_account for account, _ in charges) and (
             evidence := _quote_measurement(request, shift, len(requests))
         ):
-            measurement_scale = max_scale = compute_noise_scale(shift, evidence)
+            measurement_scale = compute_noise_scale(shift, evidence)
             charges += (statistic.measurement_account, evidence), (statistic.own_account, evidence)
-        task = _build_task(request, quote, max_scale, now)
+        task = _build_task(request, quote, measurement_scale or scale, now)
         # Equal runs that arrive during a long round need its exact values.
         batch = request.batch
         batch.is_sealed_by_node &= quote.expected_seconds <= LONG_ROUND_SECONDS
@@ -264,9 +261,8 @@ def build_round(requests: Sequence[ScanRequest], replica: Replica, queue: RunQue
     hedge_seconds += 3 * quote.noise_scale * (not quote.min_seconds)
     if all(item.batch.is_hedged for item in requests):
         # The runs may be the cause, and would then hold every replica until their CPU limit.
-        hedge_seconds += max(scan.task.max_cpu_seconds for scan in scans)
+        hedge_seconds *= _REPEATED_HEDGE_FACTOR
     is_known = not needs_planning and all(item.cost.scan_count for item in statistics)
-    is_predictable = not needs_planning and all(item.cost.measurement_count for item in statistics)
     thresholds = quote.list_thresholds()
     return Round(
         replica,
@@ -278,7 +274,8 @@ def build_round(requests: Sequence[ScanRequest], replica: Replica, queue: RunQue
         now,
         load_seconds,
         expected_seconds,
-        is_predictable and not other_seconds,
+        deviation_seconds,
+        not needs_planning and not other_seconds,
         now + hedge_seconds + _PLANNING_SECONDS * (not is_known),
     )
 
@@ -298,7 +295,7 @@ def _quote_measurement(request: ScanRequest, shift: float, scan_count: int) -> f
     Each run since the statistic's last measurement adds a deposit.
     """
     statistic, cost = request.batch.statistic, request.batch.statistic.cost
-    if not cost.needs_measurement():
+    if not (cost.needs_measurement() and statistic.is_measurable):
         return 0.0
     unit_seconds = request.get_weight() / DEVIATION_SCALE_COUNT
     account = statistic.measurement_account
@@ -309,7 +306,7 @@ def _quote_measurement(request: ScanRequest, shift: float, scan_count: int) -> f
         account.get_max_stake() / scan_count,
         statistic.own_account.get_max_stake(),
     )
-    max_scale = _MAX_MEASUREMENT_DEVIATION_FACTOR * math.sqrt(cost.variance) * unit_seconds
+    max_scale = _MAX_MEASUREMENT_DEVIATION_FACTOR * cost.get_run_deviation_seconds() * unit_seconds
     return evidence * (compute_noise_scale(shift, evidence) < max_scale)
 
 
@@ -327,7 +324,7 @@ def _divide_stake(
 
 
 def _build_task(
-    request: ScanRequest, quote: Quote, max_scale: float, now: float
+    request: ScanRequest, quote: Quote, cpu_scale: float, now: float
 ) -> ComputePartials:
     batch = request.batch
     max_cpu_seconds = _CPU_LIMIT_SECONDS + _CPU_LIMIT_FACTOR * (
@@ -335,7 +332,7 @@ def _build_task(
         + request.get_deviation_seconds()
         + request.get_setup_seconds() * len(request.part_indexes)
     )
-    max_cpu_seconds += quote.min_seconds + _CPU_LIMIT_SCALE_COUNT * max_scale
+    max_cpu_seconds += quote.min_seconds + _CPU_LIMIT_SCALE_COUNT * cpu_scale
     timeout_seconds = max(work.deadline for work in batch.works) - now
     return replace(
         batch.build_task(),

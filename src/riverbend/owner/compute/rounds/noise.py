@@ -16,7 +16,7 @@ MEAN_SCALE_COUNT, DEVIATION_SCALE_COUNT = math.log(NOISE_SHIFT) + 0.5772, math.p
 # A draw's evidence bounds a third of its Rényi divergence of this order.
 RENYI_ORDER = 6
 # compute_noise_scale holds up to this evidence. That divergence is infinite at a shift of 0.19.
-MAX_DRAW_EVIDENCE = 0.02
+MAX_DRAW_EVIDENCE = 0.04
 # Each level of noise is this many times wider than the one below it.
 LEVEL_FACTOR = 2
 

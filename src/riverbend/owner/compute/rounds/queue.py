@@ -1,6 +1,7 @@
 """The leader's state: replicas, statistics, running rounds, and the queue in fair-share order."""
 
 import math
+import operator
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -9,16 +10,23 @@ from msgspec.structs import replace
 
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.arrays.placement import Placement
-from riverbend.owner.compute.jobs import Release, Work, WorkerId
 from riverbend.owner.compute.rounds.calls import ExecuteRound
 from riverbend.owner.compute.rounds.costs import ScanCost, weigh_runs
 from riverbend.owner.compute.rounds.evidence import ACCOUNT_TERMS, EvidenceAccount, Stake
 from riverbend.owner.compute.rounds.failures import Failures
+from riverbend.owner.compute.work import Release, Work, WorkerId
 
 # A researcher's runs start in arrival order while she uses less than this share of the workers.
 _FAIR_SHARE = 3 / 4
+# For this long after an ordinary run, rounds of wide plans leave one replica to ordinary ones.
+_ORDINARY_MEMORY_SECONDS = 3600.0
 # A round that takes longer leaves a replica to shorter ones, and equal runs join it.
 LONG_ROUND_SECONDS = 0.4
+# Rounds avoid a lost worker for this long, and four times longer after each further loss.
+_FIRST_AVOIDANCE_SECONDS, _MAX_AVOIDANCE_SECONDS = 1.0, 600.0
+# A shortened margin leaves the first share of the time until the deadline to the run's release.
+# Only a run that has waited for less than the second gets one, so a backlog risks no evidence.
+_RELEASE_SHARE, _MAX_URGENT_WAIT_SHARE = 0.05, 0.2
 # The time for noising and sealing a run, and each of its values.
 _RUN_SEALING_SECONDS, _VALUE_SEALING_SECONDS = 0.0005, 3e-6
 # A run has a deposit for each pending run to this power, up to this many. A margin then delays not
@@ -66,9 +74,19 @@ class Statistic:
         """Return how many parts can have rows. Those of a compiled plan are whole segments."""
         return self.limits.max_part_count or math.inf
 
+    def estimate_min_scan_seconds(self, worker_count: float) -> float:
+        """Return how long a run's scan takes if worker_count workers divide it."""
+        part_count = min(worker_count, self.get_max_part_count())
+        return self.cost.setup_seconds + self.cost.get_scan_seconds() / part_count
+
     def get_sealing_seconds(self) -> float:
         """Return the time for noising and sealing one run."""
         return _RUN_SEALING_SECONDS + _VALUE_SEALING_SECONDS * self.limits.value_count
+
+    @property
+    def is_measurable(self) -> bool:
+        """Whether its noised CPU times can be narrow enough to say anything."""
+        return self.limits.patient_seconds <= ACCOUNT_TERMS["rounds/wide"].max_patient_seconds
 
     @property
     def is_wide(self) -> bool:
@@ -111,6 +129,13 @@ class Batch:
         seconds = self.statistic.cost.seconds * weigh_runs(self.run_count)
         return seconds + self.statistic.get_sealing_seconds() * len(self.works)
 
+    def get_max_seconds(self, now: float) -> float:
+        """Return the time to which its margin is shortened, or math.inf if it has waited long."""
+        work = self.works[0]
+        if now - work.arrival_time > _MAX_URGENT_WAIT_SHARE * (work.deadline - work.arrival_time):
+            return math.inf
+        return (1 - _RELEASE_SHARE) * (work.deadline - now)
+
     def build_task(self) -> tasks.ComputePartials:
         """Return a task with all its runs."""
         items = [work.task for work in self.works if isinstance(work.task, tasks.ComputePartials)]
@@ -139,7 +164,9 @@ class Round:
     # The estimated CPU time of its busiest worker, and the expected time until its reply.
     load_seconds: float
     expected_seconds: float
-    # Whether the estimate omits no planning and rests on measurements.
+    # The uncertainty of load_seconds.
+    deviation_seconds: float
+    # Whether the estimate omits no planning and no loading.
     is_predictable: bool
     # When its parts are queued again, or math.inf once they have been.
     hedge_time: float
@@ -181,6 +208,9 @@ class Replica:
     scale_factor: float = 1.0
     # It gets no work before this time, after it has lost some.
     ready_time: float = -math.inf
+    # By the index of each worker that has lost its last part: when it was lost, and for how long
+    # rounds avoid it.
+    lost_workers: dict[int, tuple[float, float]] = field(default_factory=dict)
     # Its next round waits for its sealing tasks until this time, so that it has all workers.
     sealing_time: float = -math.inf
 
@@ -200,6 +230,20 @@ class Replica:
         shares = self.memory_shares
         return [i for i in range(self.worker_count) if not shares or shares[i] >= min_memory_bytes]
 
+    def list_round_workers(self, now: float) -> list[int]:
+        """Return the idle workers, without those that have recently been lost unless all have."""
+        indexes = self.list_idle_workers()
+        return [
+            i for i in indexes if sum(self.lost_workers.get(i, (0, -math.inf))) <= now
+        ] or indexes
+
+    def record_losses(self, used_indexes: set[int], lost_indexes: set[int], now: float) -> None:
+        """Avoid each worker for longer with each consecutive loss."""
+        for index in used_indexes:
+            _, seconds = self.lost_workers.pop(index, (0, _FIRST_AVOIDANCE_SECONDS / 4))
+            if index in lost_indexes:
+                self.lost_workers[index] = now, min(4 * seconds, _MAX_AVOIDANCE_SECONDS)
+
     def list_idle_workers(self, min_memory_bytes: int = 0) -> list[int]:
         """Return those of list_workers that have neither a side task nor a part."""
         busy = self.side_task_workers | (self.round.worker_indexes if self.round else set())
@@ -218,6 +262,8 @@ class RunQueue:
         self.replicas: dict[str, Replica] = {}
         # Those that have not started, or have pending parts.
         self.batches: dict[Batch, None] = {}
+        # When the last run arrived whose plan is not wide.
+        self.ordinary_run_time = -math.inf
         self.releases: list[Release] = []
         self._virtual_clocks: dict[str, float] = {}
 
@@ -230,6 +276,14 @@ class RunQueue:
     def count_workers(self) -> int:
         """Return the number of the hospital's workers, but at least 1."""
         return max(sum(replica.worker_count for replica in self.replicas.values()), 1)
+
+    def has_ordinary_runs(self) -> bool:
+        """Tell whether a replica should stay free for runs whose plans are not wide."""
+        return self.now < self.ordinary_run_time + _ORDINARY_MEMORY_SECONDS
+
+    def count_replicas(self) -> int:
+        """Return the number of running replicas."""
+        return sum(replica.worker_count > 0 for replica in self.replicas.values())
 
     def get_min_slowdown(self) -> float:
         """Return the slowdown of the fastest running replica."""
@@ -250,7 +304,7 @@ class RunQueue:
         replicas = (replica for replica in self.replicas.values() if replica.can_read(work))
         return [replica for replica in replicas if replica.list_workers(min_memory_bytes)]
 
-    def order_batches(self) -> list[Batch]:
+    def order_batches(self) -> dict[Batch, float]:
         """Return the queue by virtual start time, so that a backlog delays only its researcher."""
         clocks, start_times = self._virtual_clocks.copy(), {}
         share = _FAIR_SHARE * self.count_workers()
@@ -263,7 +317,7 @@ class RunQueue:
                 # A run whose turn has come moves up to the first of its statistic, to share a scan.
                 start_time = min(first_times.setdefault(batch.statistic, start_time), start_time)
             start_times[batch] = start_time
-        return sorted(start_times, key=start_times.__getitem__)
+        return dict(sorted(start_times.items(), key=operator.itemgetter(1)))
 
     def charge_researchers(self, started: Round, seconds: float) -> None:
         """Divide seconds for which a round holds its node among its runs, by their estimates."""
@@ -279,6 +333,10 @@ class RunQueue:
             for work in batch.works:
                 clock = max(self._virtual_clocks.get(work.researcher, -math.inf), min_time)
                 self._virtual_clocks[work.researcher] = clock + seconds * weight / len(batch.works)
+
+    def count_researchers(self) -> int:
+        """Return how many researchers have had rounds since no run was pending."""
+        return len(self._virtual_clocks)
 
     def clear_clocks(self) -> None:
         """Discard all charges. Call this when no run is pending."""

@@ -10,18 +10,12 @@ from msgspec.structs import replace
 
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.deadlines import DeadlineError
-from riverbend.owner.compute.jobs import Release, Work, WorkerId
 from riverbend.owner.compute.memory_shares import ORDINARY_PLAN_BYTES
 from riverbend.owner.compute.rounds.calls import RoundResult, Scan, ScanResult
-from riverbend.owner.compute.rounds.costs import update_scale_factor, update_slowdown, weigh_runs
+from riverbend.owner.compute.rounds.estimates import update_estimates
 from riverbend.owner.compute.rounds.failures import LOSS_BACKOFF_SECONDS
 from riverbend.owner.compute.rounds.gate import build_sealing_task
 from riverbend.owner.compute.rounds.layout import PART_OVERHEAD_SECONDS, build_round
-from riverbend.owner.compute.rounds.noise import (
-    DEVIATION_SCALE_COUNT,
-    LEVEL_FACTOR,
-    MEAN_SCALE_COUNT,
-)
 from riverbend.owner.compute.rounds.queue import (
     LONG_ROUND_SECONDS,
     Batch,
@@ -36,17 +30,16 @@ from riverbend.owner.compute.rounds.selection import (
     check_deadline,
 )
 from riverbend.owner.compute.rounds.side_tasks import SideAttempt, SideTask, SideTasks
+from riverbend.owner.compute.work import Release, Work, WorkerId
 from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.transport.rpc import decode_error
 
 # A replica that is this many times slower than the fastest gets a round only after the others.
 _SLOW_REPLICA_FACTOR = 1.5
-# For this long after an ordinary run, rounds of wide plans leave one replica to ordinary ones.
-_ORDINARY_MEMORY_SECONDS = 3600.0
-# Noise exceeds its mean by this many scales once in 5,000 draws.
-_MAX_NOISE_SCALE_COUNT = 8
 # The CPU limit of an interrupted run grows at least by this factor.
 _CPU_LIMIT_GROWTH = 4
+# Runs join a started batch until their sealing, which no fair share counts, takes this long.
+_MAX_LATE_SEALING_SECONDS = 0.1
 
 Effect = Round | SideAttempt | Release
 
@@ -57,7 +50,6 @@ class RoundScheduler:
     def __init__(self) -> None:
         self.queue = RunQueue()
         self._side_tasks = SideTasks(self.queue)
-        self._ordinary_run_time = -math.inf
         # When work was last completed, or none was pending.
         self._progress_time = 0.0
         self._has_pending_work = self._has_cancelled_work = False
@@ -79,15 +71,16 @@ class RoundScheduler:
         if not statistic:
             self._side_tasks.items[SideTask([work], work.task)] = None
             return
+        batch = Batch([work], statistic, work.arrival_time)
         try:
-            check_deadline(work, statistic, work.arrival_time, self.queue.count_workers())
+            check_deadline(batch, work.arrival_time, self.queue)
         except DeadlineError as error:
             self.queue.release_works([work], [error])
             return
         if not _join_long_batch(work, statistic):
-            self.queue.batches[Batch([work], statistic, work.arrival_time)] = None
+            self.queue.batches[batch] = None
         if not statistic.is_wide:
-            self._ordinary_run_time = work.arrival_time
+            self.queue.ordinary_run_time = work.arrival_time
 
     def cancel_work(self, work: Work) -> None:
         """Start nothing more for work. A started round keeps its node until its noised end."""
@@ -130,33 +123,26 @@ class RoundScheduler:
         """Take a round's RoundResult or error. UnavailableError means that it was lost."""
         self.queue.now, ended.replica.round, call = now, None, ended.call
         level = outcome.overrun_level if isinstance(outcome, RoundResult) else 0
+        seconds = outcome.seconds if isinstance(outcome, RoundResult) else 0.0
+        is_past_limit = any(scan.may_reach_limit(seconds) for scan in call.scans)
         for account, stake in ended.stakes.items():
-            account.close_stake(stake, level)
+            account.close_stake(stake, level, is_past_limit)
         if not isinstance(outcome, RoundResult):
             assert isinstance(outcome, RiverbendError)
             for batch, scan in zip(ended.batches, call.scans, strict=True):
                 self._fail_scan(ended.replica, batch, scan, outcome)
             return
-        factor = LEVEL_FACTOR ** (level or 0)
         if (seconds := now - ended.start_time - ended.expected_seconds) > 0:
             self.queue.charge_researchers(ended, seconds)
         # A wide plan's estimate is too rough to say anything about ordinary rounds.
-        is_rough = ended.batches[0].statistic.is_wide and self._has_ordinary_runs()
-        has_overrun = level is not None and call.thresholds[0] > 0
-        ended.replica.scale_factor = update_scale_factor(ended.replica.scale_factor, has_overrun)
-        if ended.is_predictable and not is_rough:
-            seconds = outcome.seconds - MEAN_SCALE_COUNT * call.noise_scale * factor
-            ended.replica.slowdown = update_slowdown(
-                ended.replica.slowdown,
-                ended.load_seconds,
-                None if level is None else seconds,
-                DEVIATION_SCALE_COUNT * call.noise_scale * factor,
-            )
+        is_rough = ended.batches[0].statistic.is_wide and self.queue.has_ordinary_runs()
+        update_estimates(ended, outcome, updates_slowdown=ended.is_predictable and not is_rough)
+        lost_indexes = {index for item in outcome.scans for index in item.lost_worker_indexes}
+        ended.replica.record_losses(ended.worker_indexes, lost_indexes, now)
         for batch, scan, result in zip(ended.batches, call.scans, outcome.scans, strict=True):
             if result.error:
                 self._fail_scan(ended.replica, batch, scan, decode_error(result.error))
             else:
-                _update_cost(batch, scan, result, scan.get_cpu_noise_scale(level))
                 self._finish_scan(ended.replica, batch, scan, result)
 
     def get_queue_age_seconds(self, now: float) -> float:
@@ -166,6 +152,11 @@ class RoundScheduler:
         items = (item for item in self._side_tasks.items if not item.attempts)
         firsts = next(batches, None), next(items, None)
         return now - min((item.works[0].arrival_time for item in firsts if item), default=now)
+
+    def estimate_run_seconds(self, statistic: Statistic) -> float:
+        """Return the least time of one run at an idle hospital, from public and noised values."""
+        seconds = estimate_delay_seconds(statistic, is_urgent=True)
+        return seconds + statistic.estimate_min_scan_seconds(self.queue.count_workers())
 
     def estimate_worker_seconds(self, statistic: Statistic) -> float:
         """Return for how long one more run of a backlog holds a worker. All inputs are noised."""
@@ -181,14 +172,12 @@ class RoundScheduler:
         seconds = max((item.expected_seconds for item in self.queue.list_rounds()), default=0.0)
         return self._has_pending_work * (now - self._progress_time - seconds)
 
-    def list_long_works(self) -> list[Work]:
-        """Return the unreleased runs whose long round has started."""
+    def drain_long_works(self) -> list[Work]:
+        """Start no long round that would outlast the running ones, and return their runs."""
+        self.queue.is_draining = True
         rounds = self.queue.list_rounds()
         long_rounds = (item for item in rounds if item.expected_seconds > LONG_ROUND_SECONDS)
         return [work for item in long_rounds for work in item.list_works() if not work.has_ended]
-
-    def _has_ordinary_runs(self) -> bool:
-        return self.queue.now < self._ordinary_run_time + _ORDINARY_MEMORY_SECONDS
 
     def _start_rounds(self) -> list[Round]:
         queue, started = self.queue, list[Round]()
@@ -204,7 +193,7 @@ class RoundScheduler:
             and replica.list_idle_workers()
         ]
         idle.sort(key=lambda replica: replica.slowdown > _SLOW_REPLICA_FACTOR * min_slowdown)
-        has_ordinary_runs = self._has_ordinary_runs()
+        has_ordinary_runs = self.queue.has_ordinary_runs()
         for replica in idle:
             wide_count = sum(item.batches[0].statistic.is_wide for item in queue.list_rounds())
             may_take_wide_plan = not has_ordinary_runs or wide_count < max(len(live) - 1, 1)
@@ -262,9 +251,9 @@ class RoundScheduler:
         if result.candidates:
             self.queue.release_works(self._take_works(batch), result.candidates)
         elif batch.is_needed():
-            self._add_parts(batch, scan, result)
+            self._add_parts(replica, batch, scan, result)
 
-    def _add_parts(self, batch: Batch, scan: Scan, result: ScanResult) -> None:
+    def _add_parts(self, replica: Replica, batch: Batch, scan: Scan, result: ScanResult) -> None:
         """Keep the exact values of some parts, and queue the sealing after the last."""
         values = zip(result.exact_parts, result.part_versions, strict=True)
         batch.exact_parts.update(zip(_list_parts(scan), values, strict=True))
@@ -276,16 +265,16 @@ class RoundScheduler:
             task = build_sealing_task(batch.build_task(), parts, versions)
             works, late_works = batch.works, batch.late_works
             self._take_works(batch)
-            self._side_tasks.items[SideTask(works, task)] = None
+            seconds = batch.statistic.get_sealing_seconds()
+            self._side_tasks.items[SideTask(works, task, seconds * len(works), replica.name)] = None
             indexes = {work.parameters: index for index, work in enumerate(works)}
             for work in late_works:
                 assert isinstance(work.task, tasks.ComputePartials)
                 counts = indexes[work.parameters], len(works) - indexes[work.parameters] - 1
                 single = replace(work.task, plan_generation=task.plan_generation)
                 single = build_sealing_task(single, parts, versions)
-                self._side_tasks.items[
-                    SideTask([work], replace(single, skipped_run_counts=counts))
-                ] = None
+                single = replace(single, skipped_run_counts=counts)
+                self._side_tasks.items[SideTask([work], single, seconds, replica.name)] = None
 
     def _fail_scan(self, replica: Replica, batch: Batch, scan: Scan, error: RiverbendError) -> None:
         queue, failures, min_bytes = (
@@ -320,8 +309,9 @@ class RoundScheduler:
 def _join_long_batch(work: Work, statistic: Statistic) -> bool:
     """Have work use the values of an equal run whose scan has started, and tell whether it does."""
     batch = statistic.long_batches.get(work.parameters)
-    # Their sealing is charged to no researcher, so their number is limited.
-    if not (batch and batch.is_needed() and len(batch.late_works) < statistic.limits.max_run_count):
+    if not (batch and batch.is_needed()):
+        return False
+    if (len(batch.late_works) + 1) * statistic.get_sealing_seconds() > _MAX_LATE_SEALING_SECONDS:
         return False
     batch.late_works.append(work)
     return True
@@ -329,27 +319,6 @@ def _join_long_batch(work: Work, statistic: Statistic) -> bool:
 
 def _list_parts(scan: Scan) -> range:
     return range(scan.task.part_index, scan.task.part_index + len(scan.worker_indexes))
-
-
-def _update_cost(batch: Batch, scan: Scan, result: ScanResult, noise_scale: float) -> None:
-    cost = batch.statistic.cost
-    cost.scan_count += 1
-    if not scan.task.part_index:
-        cost.count_runs(batch.run_count)
-        if scan.measurement_scale:
-            cost.count_measured_run()
-    if result.cpu_seconds:
-        share = weigh_runs(batch.run_count) * len(scan.worker_indexes) / batch.part_count
-        seconds = (result.cpu_seconds - MEAN_SCALE_COUNT * noise_scale) / share
-        if result.has_values():
-            deviation_seconds = DEVIATION_SCALE_COUNT * noise_scale / share
-            cost.add_measurement(seconds, deviation_seconds, batch.part_count)
-        else:
-            seconds -= _MAX_NOISE_SCALE_COUNT * noise_scale / share
-            cost.add_lower_bound(seconds, batch.part_count)
-    if result.has_values():
-        round_count = batch.part_count // batch.scan_part_count
-        cost.max_round_count = max(cost.max_round_count, 2 * round_count)
 
 
 def _discard_plans(statistic: Statistic, scan: Scan) -> None:

@@ -1,10 +1,11 @@
 """Chooses the queued runs and parts that make up a replica's next round."""
 
+import collections
+import functools
 import math
 from dataclasses import dataclass, field
 
 from riverbend.owner.compute.deadlines import DeadlineError
-from riverbend.owner.compute.jobs import Work
 from riverbend.owner.compute.rounds.costs import weigh_runs
 from riverbend.owner.compute.rounds.layout import ScanRequest
 from riverbend.owner.compute.rounds.queue import (
@@ -17,9 +18,12 @@ from riverbend.owner.compute.rounds.queue import (
 )
 from riverbend.owner.compute.rounds.quotes import Demand, estimate_delay_seconds, quote_round
 
-# Rounds that take over LONG_ROUND_SECONDS leave one replica to shorter ones, and these leave two.
+# Rounds that take over LONG_ROUND_SECONDS leave one replica to shorter ones, and these leave two
+# unless a deadline needs the second.
 _VERY_LONG_ROUND_SECONDS = 4.0
-# A round grows to this many times the wait of its first batch, within these bounds.
+# It needs the second unless one replica has time for this many times the backlog.
+_SPARE_FACTOR = 1.5
+# A round grows to this many times the wait since its first batch's turn, within these bounds.
 _WAIT_FACTOR, _MIN_ROUND_SECONDS, _MAX_ROUND_SECONDS = 2, 0.08, 0.35
 # It grows up to this many times the duration of its first batch while a further run adds at most
 # this share of the round's time per run.
@@ -40,17 +44,21 @@ _PLACEMENT_SECONDS = 1.0
 _SWEEP_SECONDS = 10.0
 
 
-def check_deadline(work: Work, statistic: Statistic, now: float, worker_count: int) -> None:
+def check_deadline(batch: Batch, now: float, queue: RunQueue) -> None:
     """Raise DeadlineError if a run that started now could not be in time."""
-    cost, seconds = statistic.cost, estimate_delay_seconds(statistic, is_urgent=True)
+    work, statistic, cost, scan_seconds = batch.works[0], batch.statistic, batch.statistic.cost, 0.0
     # Only a scan can lower an estimate, so one that needs a measurement refuses nothing.
     if cost.measurement_count and not cost.needs_measurement():
-        part_count = min(worker_count, statistic.get_max_part_count())
-        seconds += cost.setup_seconds + cost.get_scan_seconds() / part_count
+        # Long rounds leave one replica to others.
+        share = max(1 - 1 / max(queue.count_replicas(), 1), 1 / 2)
+        scan_seconds = statistic.estimate_min_scan_seconds(max(share * queue.count_workers(), 1))
+    seconds = scan_seconds + estimate_delay_seconds(
+        statistic, batch.get_max_seconds(now) < math.inf
+    )
     if (remaining_seconds := work.deadline - now) < seconds:
         cost.count_runs(1)
         message = f"the run is padded to {seconds:.3f} s, and {remaining_seconds:.3f} s remain"
-        raise DeadlineError(message, seconds)
+        raise DeadlineError(message, scan_seconds + estimate_delay_seconds(statistic))
 
 
 @dataclass(slots=True)
@@ -71,26 +79,28 @@ class RoundSelector:
 
     def __init__(self, queue: RunQueue, replica: Replica) -> None:
         self._queue, self._replica = queue, replica
-        self._worker_indexes = replica.list_idle_workers()
+        self._worker_indexes = replica.list_round_workers(queue.now)
         self._worker_count = len(self._worker_indexes)
         self._deposit_count = queue.count_run_deposits()
         # A slower replica gets a smaller round.
         self._slowdown = replica.slowdown / queue.get_min_slowdown()
         self._max_batch_count = _divide_queue(queue, replica)
         self._round_seconds = _MIN_ROUND_SECONDS
+        # The queue, with the time at which each batch's turn comes.
+        self._start_times = queue.order_batches()
         self._groups: dict[Statistic, _Group] = {}
         self._first: ScanRequest | None = None
         # The only window that the round may read.
         self._window: Window | None = None
         # Of the selection so far: its batches, its distinct runs, the sums of their CPU times and
-        # patient_seconds, the largest of those, its expected duration, and the limits of that.
+        # patient_seconds, the largest of those, and its expected duration.
         self._batch_count = self._run_count = 0
         self._cpu_seconds = self._patient_seconds = self._max_shift = self._seconds = 0.0
-        self._first_seconds, self._max_seconds = 0.0, self._get_max_seconds()
+        self._first_seconds = 0.0
 
     def select_requests(self, may_take_wide_plan: bool) -> list[ScanRequest]:
         """Return the scans of the next round, if any. The runs of a new batch leave the queue."""
-        batches, replica = self._queue.order_batches(), self._replica
+        batches, replica = list(self._start_times), self._replica
         # All queued batches read the loaded window before the replica loads another.
         if window := replica.window:
             self._window, is_open = window, self._queue.now < window.closing_time
@@ -107,6 +117,10 @@ class RoundSelector:
         for batch in batches:
             statistic = batch.statistic
             is_skipped = statistic in skipped and not batch.part_count
+            # Other replicas may not be free to take long rounds.
+            has_share = self._batch_count >= self._max_batch_count
+            if has_share and self._seconds <= LONG_ROUND_SECONDS and not self._has_equal_run(batch):
+                break
             if is_skipped or (statistic.is_wide and not may_take_wide_plan):
                 continue
             if not self._add_batch(batch):
@@ -115,18 +129,53 @@ class RoundSelector:
                 is_full = self._seconds > self._round_seconds * _MAX_MARGINAL_SHARE
                 if is_full and len(skipped) > _MAX_SKIPPED_COUNT:
                     break
-            elif self._batch_count >= self._max_batch_count:
-                break
 
-    def _get_max_seconds(self) -> float:
-        """Return the longest round that this replica may start."""
+    def _has_equal_run(self, batch: Batch) -> bool:
+        group = self._groups.get(batch.statistic)
+        return bool(group and batch.works[0].parameters in group.runs)
+
+    def _may_take(self, batch: Batch, seconds: float) -> bool:
+        """Tell whether a round of seconds leaves enough replicas to shorter ones."""
         queue = self._queue
-        replica_count = sum(item.worker_count > 0 for item in queue.replicas.values())
-        durations = [item.get_seconds(queue.now) for item in queue.list_rounds()]
-        for spare_count, seconds in enumerate((LONG_ROUND_SECONDS, _VERY_LONG_ROUND_SECONDS), 1):
-            if sum(item > seconds for item in durations) >= max(replica_count - spare_count, 1):
-                return seconds
-        return LONG_ROUND_SECONDS if queue.is_draining else math.inf
+        if seconds <= LONG_ROUND_SECONDS:
+            return True
+        rounds = queue.list_rounds()
+        waits = [item.replica.get_wait_seconds(queue.now) for item in rounds]
+        if queue.is_draining:
+            return bool(batch.part_count) or seconds <= max(waits, default=0)
+        durations = [item.get_seconds(queue.now) for item in rounds]
+        # Side tasks that have all of a replica's workers keep it from short rounds too.
+        replicas = (
+            item for item in queue.replicas.values() if item.worker_count and not item.round
+        )
+        durations += [_VERY_LONG_ROUND_SECONDS for item in replicas if not item.list_idle_workers()]
+        limits = [LONG_ROUND_SECONDS]
+        backlog_seconds = self._estimate_backlog_seconds(batch, seconds)
+        remaining_seconds = batch.works[0].deadline - queue.now - max(waits, default=0)
+        # A second replica is lent only if the backlog needs it, and can then be in time.
+        is_hopeless = backlog_seconds > 2 * remaining_seconds + max(waits, default=0)
+        if _SPARE_FACTOR * backlog_seconds < remaining_seconds or (
+            is_hopeless and not batch.part_count
+        ):
+            limits.append(_VERY_LONG_ROUND_SECONDS)
+        return all(
+            seconds <= limit
+            or sum(item > limit for item in durations) < max(queue.count_replicas() - count, 1)
+            for count, limit in enumerate(limits, 1)
+        )
+
+    def _estimate_backlog_seconds(self, batch: Batch, seconds: float) -> float:
+        """Return how long one replica needs for the queued runs of batch's statistic."""
+        if seconds <= _VERY_LONG_ROUND_SECONDS:
+            return seconds
+        if batch.part_count:
+            return seconds * math.ceil(len(batch.pending_parts) / batch.scan_part_count)
+        run_count = self._queued_counts[batch.statistic]
+        return seconds * math.ceil(run_count / self._worker_count)
+
+    @functools.cached_property
+    def _queued_counts(self) -> collections.Counter[Statistic]:
+        return collections.Counter(batch.statistic for batch in self._start_times)
 
     def _add_batch(self, batch: Batch) -> bool:
         """Add a queued batch to the selection if it may join, and tell whether it has."""
@@ -138,7 +187,7 @@ class RoundSelector:
             return False
         if not batch.part_count:
             try:
-                check_deadline(work, batch.statistic, self._queue.now, self._queue.count_workers())
+                check_deadline(batch, self._queue.now, self._queue)
             except DeadlineError as error:
                 del self._queue.batches[batch]
                 self._queue.release_works([work], [error])
@@ -148,10 +197,11 @@ class RoundSelector:
         ):
             return False
         group = self._groups.setdefault(batch.statistic, group or _Group(request))
+        is_distinct = work.parameters not in group.runs
+        self._batch_count += is_distinct and not batch.statistic.placement
         if is_open:
             group.runs.setdefault(work.parameters, []).append(batch)
             group.run_count += 1
-        self._batch_count += not batch.statistic.placement
         if not self._window and batch.statistic.min_part_count > 1:
             closing_time = self._queue.now + _SWEEP_SECONDS / batch.statistic.count_windows()
             self._window = Window(work.snapshot_id, _find_window(request), closing_time)
@@ -183,17 +233,19 @@ class RoundSelector:
             run_count * self._deposit_count,
             max(shift, max_shift),
             self._slowdown * max(cpu_seconds / self._worker_count, part_seconds),
-            max_seconds=first.batch.works[0].deadline - self._queue.now,
+            max_seconds=first.batch.get_max_seconds(self._queue.now),
         )
         seconds = max(quote_round([first.batch.statistic], demand).expected_seconds, self._seconds)
         seconds += batch.failures.get_extra_seconds()
         if self._first and not self._may_join(request, self._first.batch, seconds):
             return False
-        if seconds > self._max_seconds and not (batch.part_count and self._queue.is_draining):
+        if not self._may_take(first.batch, seconds):
             return False
         if not self._first:
             self._first, self._first_seconds = first, seconds
-            waited_seconds = _WAIT_FACTOR * (self._queue.now - batch.queue_time)
+            is_shared = self._queue.count_researchers() > 1
+            start_time = self._start_times[batch] if is_shared else batch.queue_time
+            waited_seconds = _WAIT_FACTOR * (self._queue.now - start_time)
             self._round_seconds = min(max(waited_seconds, _MIN_ROUND_SECONDS), _MAX_ROUND_SECONDS)
         self._run_count, self._cpu_seconds = run_count, cpu_seconds
         self._patient_seconds, self._seconds, self._max_shift = patient_seconds, seconds, max_shift
@@ -202,8 +254,13 @@ class RoundSelector:
     def _may_join(self, request: ScanRequest, first: Batch, seconds: float) -> bool:
         """Tell whether request may extend the round of first to seconds."""
         batch, now = request.batch, self._queue.now
+        max_seconds = self._round_seconds
+        # A researcher's backlog does not lengthen the round of a run whose turn has come.
+        is_other = first.works[0].researcher != batch.works[0].researcher
+        if is_other and self._start_times[first] <= now < self._start_times[batch]:
+            max_seconds = _MIN_ROUND_SECONDS
         # Runs that share the load of a window may take longer, since a load does too.
-        max_seconds = max(self._round_seconds, 4 * first.statistic.get_window_load_seconds())
+        max_seconds = max(max_seconds, 4 * first.statistic.get_window_load_seconds())
         if self._first_seconds > max(max_seconds, now - batch.queue_time):
             own_seconds = request.estimate_seconds() / self._worker_count
             own_seconds += request.get_setup_seconds() + batch.statistic.get_sealing_seconds()
@@ -229,7 +286,7 @@ class RoundSelector:
             return None
         request = ScanRequest(batch, indexes, len(indexes))
         if not batch.part_count:
-            request.round_count = _count_rounds(statistic, len(indexes))
+            request.round_count = _count_rounds(batch, len(indexes), self._queue)
             count = request.round_count
             index = next((i for i in range(count) if self._may_scan(batch, i, count)), None)
             request.round_index = index or 0
@@ -260,6 +317,9 @@ class RoundSelector:
         if holder not in queue.list_readers(batch.works[0], statistic.limits.min_memory_bytes):
             return True
         seconds = _PLACEMENT_SECONDS + statistic.load_seconds / len(placement.replicas)
+        # Contended cores make a load as slow as a round.
+        seconds *= self._replica.slowdown
+        seconds = min(seconds, (batch.works[0].deadline - batch.works[0].arrival_time) / 2)
         if estimate_delay_seconds(statistic) > seconds or batch.failures.loss_count > 1:
             return True
         if not (running := holder.round):
@@ -347,13 +407,19 @@ def _are_compatible(first: ScanRequest, batch: Batch) -> bool:
     )
 
 
-def _count_rounds(statistic: Statistic, worker_count: int) -> int:
+def _count_rounds(batch: Batch, worker_count: int, queue: RunQueue) -> int:
     """Return in how many rounds a new batch is scanned."""
-    cost, count = statistic.cost, 1
-    if (worker_seconds := cost.get_scan_seconds() / worker_count) > _SCAN_SECONDS:
-        seconds = _SCAN_DELAY_FACTOR * (estimate_delay_seconds(statistic) + cost.setup_seconds)
-        ratio = worker_seconds / max(seconds, _SCAN_SECONDS)
-        max_count = min(statistic.get_max_part_count() / worker_count, cost.max_round_count)
-        count = max(round(min(ratio, max_count)), 1)
+    statistic, cost, ratio = batch.statistic, batch.statistic.cost, 1.0
+    if (seconds := cost.get_scan_seconds() / worker_count) > _SCAN_SECONDS:
+        delay_seconds = estimate_delay_seconds(statistic) + cost.setup_seconds
+        # In a backlog, more rounds would only repeat the delay.
+        waited_seconds = min(queue.now - batch.queue_time, _MAX_ROUND_SECONDS / 2)
+        ratio = seconds / max(_SCAN_SECONDS, _SCAN_DELAY_FACTOR * delay_seconds, waited_seconds)
+        spare_seconds = batch.works[0].deadline - queue.now - delay_seconds
+        if min(seconds, delay_seconds) > _VERY_LONG_ROUND_SECONDS:
+            # Such rounds gain only if they run at the same time.
+            ratio = queue.count_replicas() - 1 if seconds > spare_seconds else 1
+        ratio = min(ratio, statistic.get_max_part_count() / worker_count, cost.max_round_count)
+    # Each window has a round of its own.
     step = statistic.count_windows()
-    return step * math.ceil(count / step)
+    return step * math.ceil(max(math.ceil(ratio - 1 / 4), 1) / step)

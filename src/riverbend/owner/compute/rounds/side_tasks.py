@@ -7,14 +7,14 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from riverbend.owner.compute import tasks
-from riverbend.owner.compute.jobs import Work, WorkerId
 from riverbend.owner.compute.rounds.failures import LOSS_BACKOFF_SECONDS, Failures
 from riverbend.owner.compute.rounds.queue import Replica, RunQueue
+from riverbend.owner.compute.work import Work, WorkerId
 from riverbend.system.errors import RiverbendError, UnavailableError
 
 # Sealing is hedged after the first value, and any other task that long after its compilation limit.
 _SEALING_HEDGE_SECONDS, _HEDGE_SECONDS, _MAX_ATTEMPT_COUNT = 0.1, 1.0, 3
-# The shares of the workers that may plan or verify: always, while runs are queued, and slowly.
+# The shares of the workers that may plan or verify: always, in a backlog, and at each slow limit.
 _MAX_SHARE, _BACKLOG_SHARE, _SLOW_SHARE = 2 / 3, 1 / 2, 1 / 4
 
 
@@ -24,6 +24,10 @@ class SideTask:
 
     works: list[Work]
     task: tasks.Task
+    # The time that it is known to take.
+    expected_seconds: float = 0.0
+    # The replica whose round has completed its scan.
+    scan_replica: str | None = None
     failures: Failures = field(default_factory=Failures)
     attempts: list["SideAttempt"] = field(default_factory=list)
     # When it needs another attempt.
@@ -115,7 +119,8 @@ class SideTasks:
         share = _BACKLOG_SHARE if self._queue.batches else _MAX_SHARE
         if item.failures.has_slow_compilation():
             share = _SLOW_SHARE
-            running = [other for other in running if other.failures.has_slow_compilation()]
+            seconds = item.failures.compilation_seconds
+            running = [other for other in running if other.failures.compilation_seconds == seconds]
         return len(running) < max(int(share * self._queue.count_workers()), 1)
 
     def _start_attempt(self, item: SideTask) -> list[SideAttempt]:
@@ -132,6 +137,9 @@ class SideTasks:
         ]
         if not workers:
             return []
+        if item.expected_seconds > _SEALING_HEDGE_SECONDS:
+            # The other idle replica may be the one that long rounds leave to short ones.
+            workers.sort(key=lambda other: other.replica != item.scan_replica)
         worker = min(workers, key=lambda other: other.replica in used_names)
         seconds = item.failures.compilation_seconds
         attempt = SideAttempt(item, worker, replace(item.task, max_compilation_seconds=seconds))
@@ -142,7 +150,9 @@ class SideTasks:
         item.due_time = queue.now + seconds + _HEDGE_SECONDS
         if item.is_sealing() and not item.failures.has_slow_compilation():
             replica.sealing_time = queue.now + _SEALING_HEDGE_SECONDS
-            item.due_time = queue.now + _SEALING_HEDGE_SECONDS * replica.slowdown
+            item.due_time = (
+                queue.now + (_SEALING_HEDGE_SECONDS + 2 * item.expected_seconds) * replica.slowdown
+            )
         if required or len(item.attempts) >= _MAX_ATTEMPT_COUNT:
             item.due_time = math.inf
         queue.has_passed(item.due_time)
