@@ -3,7 +3,7 @@
 Concept sets had to be pasted into SQL of at most 20,000 tokens, and data owners approved bare numbers. An epidemiologist who reproduced a
 published study pasted handwritten cohort SQL into ten requests.
 
-The converter was written on top of release 0.4, in commit 01d45d39, where most figures below were measured. The last two sections were measured on 0.6.
+The converter was written on top of release 0.4, in commit 01d45d39, where most figures below were measured. The last three sections were measured on 0.6.
 The port adds what 0.5 checks in a request's own SQL: DuckDB's grammar, comparisons with NULL, and text in the form NFC.
 
 ## Optional tables
@@ -71,3 +71,14 @@ Of the 355 analyses here that are one statement, 253 (71%) are equal.
 
 Leaving out those rows when the noise is negligible, as that commit did, would gain 4 here and nothing at a realistic epsilon, so it was not ported.
 The next gains are to copy a provider's or a care site's columns to the rows that refer to it at import, and to recognize Achilles' percentiles as quantiles.
+
+## Long code lists
+
+The aim was that a cohort with 10,000 concepts takes at most twice the time of one with 10. It takes six times. These are CPU seconds for the example study's cohort on 100,000 rows, measured once on a busy machine.
+
+| Concepts | Plan | Review with names | Machine code | Scan |
+|--:|--:|--:|--:|--:|
+| 10 | 0.05 | 0.002 | 0.11 | 0.001 |
+| 10,000 | 0.60 | 0.16 | 0.27 | 0.001 |
+
+The time is spread over many passes, each of which visits every constant. One node for a whole list would remove it.

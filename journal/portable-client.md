@@ -37,6 +37,11 @@ The work above was done in commit 01d45d39, on release 0.4. Three things had bee
 
 The test runs the client from the unpacked wheel, so that missing package data fails it too.
 
+## R
+
+The R package calls this client through reticulate, so that signatures, verification and estimators exist once. Debian's R and reticulate installed in 12 s, which CI overlaps with the installation of the Python packages.
+Without R its tests are skipped, so CI sets `RIVERBEND_REQUIRES_R`, which makes that a failure.
+
 ## What could not be tested
 
 Blocking modules on Linux does not show Windows' file rules, such as that a mapped file cannot be

@@ -29,3 +29,17 @@ With a cache, it compiles in 2.7 s, and a plain Cox model in 1.5 s in place of 2
 
 `benchmarks/strata.py` has hospitals whose sizes differ tenfold and whose hazards differ ninefold and in shape. Without strata or entry, the coefficient of diabetes is biased.
 Without noise, on 6,000 patients in 4 hospitals, the coefficients of all five cases were within 0.04 standard errors of lifelines, and the standard errors within 2.2%.
+
+With noise, `python -m benchmarks.strata --fits 400 --sizes 50000 --seed 1` gave the following for 12 hospitals and 1% of a year. The errors are those of diabetes, whose true coefficient is 0.7.
+
+| Case | Fits with an estimate | Least coverage of the three terms | Stated standard error | Actual error | Bias |
+|---|--:|--:|--:|--:|--:|
+| Strata | 99% | 100% | 0.128 | 0.074 | 0.029 |
+| Strata, whole months | 99% | 99.7% | 0.117 | 0.065 | -0.028 |
+| Entry | 87% | 99.4% | 0.120 | 0.082 | -0.001 |
+| Entry, whole months | 94% | 99.5% | 0.109 | 0.080 | -0.025 |
+| Both | 81% | 100% | 0.218 | 0.117 | 0.035 |
+
+So the intervals are conservative, and under this much noise an estimate has a bias of about a quarter of its stated error. With whole months, the truth is that of exact times, so ties can cause a part of it.
+Where sampling error dominates, with 10,000 patients at epsilon 5 and 200 fits, strata covered 94.5 to 98% and both 95 to 98.5%, with a bias under 0.004. Nothing was tuned on these cohorts. Laplace noise was not measured.
+`request check` states the same cohort size with strata as without, which is too small for them.
