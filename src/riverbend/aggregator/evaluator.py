@@ -280,7 +280,7 @@ class Evaluator:
         return all(
             node.name in (column_names if isinstance(node, Column) else self._parameters)
             for node in list_distinct_nodes(expression)
-            if isinstance(node, Column | Parameter)
+            if isinstance(node, Column) or (isinstance(node, Parameter) and not node.codes)
         )
 
     def encode_values(self, values: Iterable[Value]) -> Floats:
@@ -428,7 +428,7 @@ class Evaluator:
             case Constant():
                 return self.encode_values([expression.value])
             case Parameter():
-                value = self._parameters[expression.name]
+                value = expression.codes or self._parameters[expression.name]
                 items = value if isinstance(value, tuple) else (value,)
                 return self.encode_values(encode_value(item, expression.type) for item in items)
             case Operation(operator=operator) if operator not in _TEXT_AND_DATE_OPERATORS:

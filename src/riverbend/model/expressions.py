@@ -63,15 +63,24 @@ class Constant(msgspec.Struct, frozen=True, tag="constant", tag_field="node"):
     type: ValueType
 
 
-class Parameter(msgspec.Struct, frozen=True, omit_defaults=True, tag="parameter", tag_field="node"):
+class Parameter(
+    msgspec.Struct,
+    frozen=True,
+    cache_hash=True,
+    omit_defaults=True,
+    tag="parameter",
+    tag_field="node",
+):
     """A run's parameter, never NULL. `encode_value` converts it to the representation of `type`.
 
     A list parameter has its elements' type, and appears only as an option of `in`.
+    A long code list is such a node with `codes`, which every run has as its items.
     """
 
     name: str
     type: ValueType
     is_list: bool = False
+    codes: tuple[int | str, ...] = ()
 
 
 Operator = Literal[

@@ -59,7 +59,9 @@ def _list_parameters(binder: Binder, relation: relations.Relation) -> list[Param
         nodes = [node for root in list_expressions(relation) for node in walk_expression(root)]
         for item in relations.get_inputs(relation):
             nodes += _list_parameters(binder, item)
-        return list(dict.fromkeys(node for node in nodes if isinstance(node, Parameter)))
+        return list(
+            dict.fromkeys(node for node in nodes if isinstance(node, Parameter) and not node.codes)
+        )
 
     return binder.memoize((id(relation), "parameters"), (), find_parameters)
 

@@ -115,7 +115,7 @@ class Binder:
                 expression, (), partial(_bind_constant, expression), _list_term
             )
         if isinstance(expression, Parameter):
-            value = self.parameters[expression.name]
+            value = expression.codes or self.parameters[expression.name]
             if isinstance(value, str):
                 # A text parameter has few values, so the tables of each are worth keeping.
                 return self.bind_term(Constant(value, expression.type))

@@ -120,7 +120,8 @@ class _Search:
                 if node.type == INTEGER and isinstance(node.value, int):
                     origins.add(node.value)
             elif isinstance(node, Parameter):
-                values = self._parameters[node.name].values if node.type == INTEGER else None
+                values = node.codes or self._parameters[node.name].values
+                values = values if node.type == INTEGER else None
                 origins.update(map(int, values) if values else [None])
             elif node is not None:
                 if node not in self._origins:

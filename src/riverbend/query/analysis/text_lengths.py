@@ -45,6 +45,8 @@ class TextLengthCheck:
         match expression:
             case Constant():
                 return len(str(expression.value or ""))
+            case Parameter(codes=codes) if codes:
+                return max(map(len, map(str, codes)))
             case Parameter():
                 values = self._inference.infer_domain(expression, None).values or ()
                 return max((len(str(value)) for value in values), default=MAX_TEXT_BYTES)

@@ -261,7 +261,7 @@ class TextChecker:
         if isinstance(node, Constant):
             return [node.value]
         if isinstance(node, Parameter):
-            return self._parameters.get(node.name, ())
+            return node.codes or self._parameters.get(node.name, ())
         if isinstance(node, Column):
             # A number may be a count or a sum of its origins.
             origins = self._origins.get(node, ()) if node.type == TEXT else ()

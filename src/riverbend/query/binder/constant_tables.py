@@ -78,6 +78,15 @@ def bind_list(block: QueryBlock, node: exp.Expr) -> list[Expression]:
     return [block.bind(item) for item in node.expressions]
 
 
+def bind_options(block: QueryBlock, value: Expression, node: exp.Expr) -> list[Expression]:
+    """Like bind_list, for the test whether value is in the list."""
+    if isinstance(node := unwrap_parentheses(node), exp.Placeholder):
+        codes = block.compilation.declarations.long_lists.get(node.name.lower())
+        if codes and codes.type == value.type and get_column_names(value):
+            return [codes]
+    return bind_list(block, node)
+
+
 def make_list_test(block: QueryBlock, value: Expression, items: list[Expression]) -> Expression:
     """Return whether a list of `items` contains `value`. Unlike IN (...), it ignores NULL items."""
     test = build.make_in(value, items)

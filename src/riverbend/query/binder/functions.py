@@ -25,7 +25,7 @@ from riverbend.query import builders as build
 from riverbend.query.analysis.noise_flow import NoiseFlow
 from riverbend.query.binder import dates as date_binder
 from riverbend.query.binder.aggregate_calls import AGGREGATE_NAMES
-from riverbend.query.binder.constant_tables import bind_list, is_list, make_list_test
+from riverbend.query.binder.constant_tables import bind_options, is_list, make_list_test
 from riverbend.query.binder.exact_rounding import record_exact_rounding
 from riverbend.query.binder.scopes import QueryBlock
 from riverbend.query.binder.windows import WINDOW_FUNCTION_NAMES
@@ -311,7 +311,8 @@ def bind_function(block: QueryBlock, node: exp.Anonymous) -> Expression:
     if date_binder.is_interval(node):
         return date_binder.bind_arithmetic(block, node)
     if name in _LIST_TESTS and len(arguments) == 2 and is_list(block, arguments[0]):
-        return make_list_test(block, block.bind(arguments[1]), bind_list(block, arguments[0]))
+        value = block.bind(arguments[1])
+        return make_list_test(block, value, bind_options(block, value, arguments[0]))
     if name in ("coalesce", "ifnull") and all(isinstance(item, exp.Column) for item in arguments):
         names = {(item.table.lower(), item.name.lower()) for item in arguments}
         # A column of USING has no qualifier, and stands for more tables after each full join.

@@ -18,6 +18,7 @@ from riverbend.query import builders as build
 from riverbend.query.binder import subqueries
 from riverbend.query.binder.constant_tables import (
     bind_list,
+    bind_options,
     expand_list_parameter,
     get_code_column_name,
     is_list,
@@ -185,9 +186,9 @@ def _bind_any(
         return subqueries.bind_any_subquery(
             block, source, lambda right: compare_rows(operator, left, right), is_in_filter
         )
-    options = bind_list(block, source)
     if operator == "equal" and len(left) == 1:
-        return build.make_in(left[0], options)
+        return build.make_in(left[0], bind_options(block, left[0], source))
+    options = bind_list(block, source)
     return _test_options(block, options, lambda option: compare_rows(operator, left, [option]))
 
 

@@ -102,7 +102,7 @@ def render_expression(expression: Expression, parameters: Parameters) -> str:
         case Constant():
             return render_value(expression.value, expression.type)
         case Parameter():
-            value = parameters[expression.name]
+            value = expression.codes or parameters[expression.name]
             items = value if isinstance(value, tuple) else (value,)
             encoded_items = (encode_value(item, expression.type) for item in items)
             return ", ".join(render_value(item, expression.type) for item in encoded_items)

@@ -74,9 +74,9 @@ def find_leaves(node: Expression) -> Leaves:
         columns = dict.fromkeys(item for part in parts for item in part.columns)
         parameters = dict.fromkeys(item for part in parts for item in part.parameters)
         return Leaves(tuple(columns), tuple(parameters))
-    return Leaves(
-        (node,) if isinstance(node, Column) else (), (node,) if isinstance(node, Parameter) else ()
-    )
+    if isinstance(node, Parameter) and not node.codes:
+        return Leaves((), (node,))
+    return Leaves((node,) if isinstance(node, Column) else (), ())
 
 
 def derive_parameters_of(*nodes: Expression) -> Derived[Parameters]:
@@ -91,7 +91,7 @@ def compute_uniforms(nodes: Sequence[Expression], parameters: Parameters) -> lis
     values: list[expressions.Value] = []
     for node in nodes:
         if isinstance(node, Parameter):
-            value = parameters[node.name]
+            value = node.codes or parameters[node.name]
             items = value if isinstance(value, tuple) else (value,)
             values += (encode_value(item, node.type) for item in items)
         else:
@@ -121,6 +121,8 @@ def count_max_items(node: Expression) -> int:
     """Return the most distinct values that one option of `in` can have."""
     if not (isinstance(node, Parameter) and node.is_list):
         return 1
+    if node.codes:
+        return len(node.codes)
     domain = _domains.get()[node.name]
     return min(domain.max_items, len(domain.values or ()) or domain.max_items)
 
