@@ -63,7 +63,7 @@ Of the 355 analyses here that are one statement, 253 (71%) are equal.
 |---|--:|
 | Read `cost` (19), `provider` (10), `care_site` (8) or `location` (6) | 43 |
 | Achilles' percentiles by a self-join of cells. 23 group by noised values, which no interval would cover, and 17 join over 250,000 rows. | 40 |
-| No row can pass their filters. In the two that were examined, Eunomia's vocabulary lacks the concepts. | 23 |
+| No row can pass their filters, and DuckDB's result is empty or 0. In the two that were examined, Eunomia's vocabulary lacks the concepts. | 23 |
 | Windows, `DISTINCT` or subqueries across patients | 20 |
 | Need over 2,000 rows of the vocabulary | 11 |
 | Other limits, missing columns and other causes | 19 |
