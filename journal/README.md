@@ -101,6 +101,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [The hub's batch period](hub-batching.md)
 - [The hub's CPU time per run](hub-cost-per-run.md)
 - [Admission by cost](admission-by-cost.md)
+- [Deadlines stop while the hub has no quorum](deadlines-during-outages.md)
 - [The hub's packed run path](packed-run-path.md)
 - [A run's time outside the workers](run-latency.md)
 - [A year of history at the hub](hub-history.md)

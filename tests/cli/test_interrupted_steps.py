@@ -105,7 +105,8 @@ def test_repeated_call_is_free(cluster, rika, method, fields, options):
         call(**{name: ast.literal_eval(value) for name, value in advice})
     wait_for_runs(rika, request)
     counts = set(map(len, list_charges(cluster, request).values()))
-    assert index >= 2 and counts == {(index + 2) * run_count}
+    # A submission alone is one call.
+    assert index >= 2 - (method == "submit_run") and counts == {(index + 2) * run_count}
 
 
 def test_fit_with_a_retried_round_is_paid_once(cli, cluster, capsys, monkeypatch):
@@ -139,7 +140,8 @@ def test_retry_of_excluded_hospitals_charges_those_once(cli, cluster, rika, caps
     with cluster.connect("hospital-02-owner-1") as owner:
         owner.set_policy("hospital-02/visits", request_cap=0)
         for index in range(MAX_CALL_COUNT):
-            assert rika.execute_run(request.id, {"index": index}).contributors == ["hospital-01"]
+            result = rika.execute_run(request.id, {"index": index}, min_contributors=1)
+            assert result.contributors == ["hospital-01"]
         owner.set_policy("hospital-02/visits", request_cap="default")
     arguments = "run", "submit", request.id, "--retry-excluded"
     outputs = interrupt_command(

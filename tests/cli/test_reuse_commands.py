@@ -13,7 +13,7 @@ def test_a_retry_charges_only_the_excluded_hospital(cli, cluster):
     command = ("run", "submit", request.id, "--profile", cluster.get_profile_path("rika"))
     cli.run("dataset", "policy", "--request-cap", "0", *first)
     with cluster.connect("rika") as rika:
-        assert rika.wait_for_result(rika.submit_run(request.id).id).state == "incomplete"
+        assert rika.execute_run(request.id, min_contributors=1).state == "incomplete"
     cli.run("dataset", "policy", "--request-cap", "default", *first)
     outcome = cli.run(*command, "--retry-excluded", "--relative-margin=1%", expected_exit_code=3)
     assert "chooses a new epsilon" in outcome.stderr
@@ -29,7 +29,9 @@ def test_a_retry_at_another_epsilon_is_refused(cli, cluster):
     command = ("run", "submit", request.id, "--profile", cluster.get_profile_path("rika"))
     cli.run("dataset", "policy", "--request-cap", "0", *first)
     with cluster.connect("rika") as rika:
-        assert rika.execute_run(request.id, epsilon="0.02").state == "incomplete"
+        assert (
+            rika.execute_run(request.id, epsilon="0.02", min_contributors=1).state == "incomplete"
+        )
         cli.run("dataset", "policy", "--request-cap", "default", *first)
         outcome = cli.run(*command, "--retry-excluded", expected_exit_code=3)
         assert "that run's epsilon, 0.02" in outcome.stderr

@@ -80,6 +80,7 @@ def test_pages_compare_a_cost_with_its_part_of_the_budget(
     check_page(owner_page, "preview-unpaced", unpaced_text, "more than is left")
     rika_page.goto(f"requests/{approve_study(cluster, request).id}")
     check_page(rika_page, "request-paced-share", "kept for paced requests")
+    rika_page.get_by_label("Minimum contributors").fill("1")
     click_button(rika_page, "Start run")
     check_page(rika_page, "run-paced-share", "there is no result", "kept for paced requests")
     rika_page.goto(f"datasets/{DATASET}")

@@ -280,7 +280,7 @@ def test_a_restore_during_a_repeated_submission_does_not_compute_a_stored_run(ne
     for name, owner in network.owners.items():
         owner.set_policy(f"{name}/visits", request_cap=0.5)
     with connect_with_copies(network.cluster) as holder:
-        run = holder.submit_run(request_id, idempotency_key="key")
+        run = holder.submit_run(request_id, idempotency_key="key", min_contributors=1)
         assert holder.wait_for_result(run.id).state == "failed"
         for name, owner in network.owners.items():
             owner.set_policy(f"{name}/visits", request_cap="default")

@@ -25,7 +25,7 @@ AGREED, SILENT = "agreed", "silent"
 CONTESTED = "contested"
 # The reasons of a hospital that cannot pay.
 LIMIT_REASONS = (
-    *("budget_exhausted", "budget_unconfirmed", "pace_limit"),
+    *("budget_exhausted", "budget_unconfirmed", "year_not_open", "pace_limit"),
     *("request_cap", "researcher_cap", "library_cap"),
 )
 # A fit's unpaid rounds, or an interrupted run, count for this long without a running run.

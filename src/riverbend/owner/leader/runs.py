@@ -154,9 +154,7 @@ class RunServer:
             # If only its wait made the run late, another leader may still be in time.
             if isinstance(error, DeadlineError) and error.padded_seconds > deadline_seconds:
                 result = f"needs_deadline_{compute_deadline_seconds(error.padded_seconds)}s"
-        # A limit of 0 is a prohibition, which the next year continues.
-        if result in _YEARLY_REASONS and self._is_year_blocked():
-            result = self._state.release.find_prohibition(terms) or YEAR_NOT_OPEN
+        result = self.explain_result(terms, result)
         # Until now, the run's id may have had the debit of another question.
         if result == release.HELD:
             if self._link.expiry_times.get(terms.run_id) != offer.expiry_time:
@@ -170,6 +168,13 @@ class RunServer:
         self._run_ids.remove(terms.run_id)
         self._queue.expects_holds = bool(self._run_ids)
         self._on_result(terms.run_id, result)
+
+    def explain_result(self, terms: RunTerms, result: str) -> str:
+        """Return result, or YEAR_NOT_OPEN if opening the new year would remove that obstacle."""
+        if result in _YEARLY_REASONS and self._is_year_blocked():
+            # A limit of 0 is a prohibition, which the next year continues.
+            return self._state.release.find_prohibition(terms) or YEAR_NOT_OPEN
+        return result
 
     async def _try_run(self, offer: _Offer) -> str:
         """Return HELD or a reason to decline. Raise UnavailableError to be called again."""

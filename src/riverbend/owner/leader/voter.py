@@ -56,6 +56,8 @@ class Voter:
     _reuser: DrawReuser
     _on_vote: Callable[[Vote], None]
     _request_heartbeat: Callable[[], None]
+    # RunServer.explain_result.
+    _explain_result: Callable[[RunTerms, str], str]
     # Returns RunTerms.day.
     _get_latest_day: Callable[[], int]
     # The numbers of the requests in the hub's last reply, which repeats each until its vote.
@@ -122,7 +124,7 @@ class Voter:
         if obstacle == release.NOT_READY:
             raise UnavailableError(f"run {terms.run_id} cannot be debited yet")
         if obstacle:
-            return Vote(request.number, obstacle)
+            return Vote(request.number, self._explain_result(terms, obstacle))
         budget = state.budgets.get_budget(terms.dataset)
         usage = state.budgets.get_cap_usage(budget, terms.request_id, terms.researcher)
         return Vote(request.number, "", rule.compute_charge(budget, terms).epsilon, usage)
