@@ -68,6 +68,11 @@ class _Gateway:
     def send(self, body: bytes) -> None:
         self.byte_count += len(body)
 
+    buffer_message = send
+
+    def flush(self) -> None:
+        """Do nothing, since send has no buffer."""
+
     def reply(self, call_id: int, body: bytes) -> None:
         self.send(body)
         self._replies.pop(call_id).set_result(None)

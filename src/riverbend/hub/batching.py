@@ -42,10 +42,10 @@ class Batcher(Generic[Input, Output]):
         self._inputs: list[Input] = []
         self._futures: list[asyncio.Future[Output]] = []
         self._byte_counts: list[int] = []
-        self._batches: dict[asyncio.Task[Any], list[asyncio.Future[Output]]] = {}
+        self._tasks: set[asyncio.Task[None] | None] = set()
         self._start_time = -math.inf
         self._timer = Timer(self._start_batches)
-        self._is_urgent = self._is_split = False
+        self._is_urgent = self._is_split = self._is_starting = False
         self._partner: Batcher[Any, Any] | None = None
 
     def synchronize_batches(self, partner: "Batcher[Any, Any]") -> None:
@@ -65,46 +65,51 @@ class Batcher(Generic[Input, Output]):
             self._schedule_batch()
         return future
 
+    def _can_start(self) -> bool:
+        has_room = len(self._tasks) < self._max_concurrent_count
+        return bool(self._inputs) and has_room and not self._is_starting
+
     def _schedule_batch(self) -> None:
-        if len(self._batches) >= self._max_concurrent_count:
+        if not self._can_start():
             return
         period_share = _URGENT_PERIOD_SHARE if self._is_urgent else 1
         due_time = self._start_time + self.period_seconds * period_share
         if due_time > self._loop.time() and not self._is_split:
             self._timer.schedule_at(due_time)
         else:
-            self._timer.schedule_soon()
+            self._start_batches()
 
     def _start_batches(self) -> None:
-        self._start_batch()
-        if partner := self._partner:
-            if partner._inputs and len(partner._batches) < partner._max_concurrent_count:
-                partner._timer.cancel()
-                partner._start_batch()
-            partner._start_time = self._start_time
+        for batcher in filter(None, (self, self._partner)):
+            batcher._start_time = self._loop.time()
+            if batcher._can_start():
+                batcher._timer.cancel()
+                batcher._is_starting = True
+                batcher._tasks.add(self._loop.create_task(batcher._run_batch()))
 
-    def _start_batch(self) -> None:
-        self._is_urgent = False
-        self._start_time = self._loop.time()
+    async def _run_batch(self) -> None:
+        """It takes the inputs when it starts, and completes their futures itself.
+
+        Each further callback would wait for an iteration of the loop, which is long under load.
+        """
+        self._is_starting = self._is_urgent = False
         totals = list(itertools.accumulate(self._byte_counts))
         count = max(bisect.bisect(totals, MAX_BATCH_BYTES), 1)
-        task = self._loop.create_task(self._process_batch(self._inputs[:count]))
-        task.add_done_callback(self._finish_batch)
-        self._batches[task] = self._futures[:count]
+        inputs, futures = self._inputs[:count], self._futures[:count]
         del self._inputs[:count], self._futures[:count], self._byte_counts[:count]
         self._is_split = bool(self._inputs)
-        if self._is_split:
-            self._schedule_batch()
-
-    def _finish_batch(self, task: "asyncio.Task[Any]") -> None:
-        futures = self._batches.pop(task)
-        if self._inputs:
-            self._schedule_batch()
-        if task.cancelled():
+        self._schedule_batch()
+        outputs: Sequence[Output | Exception]
+        try:
+            outputs = await self._process_batch(inputs)
+        except asyncio.CancelledError:
             for future in futures:
                 future.cancel()
-            return
-        error = task.exception()
-        outputs = [error] * len(futures) if error else task.result()
+            self._tasks.discard(asyncio.current_task())
+            raise
+        except Exception as error:
+            outputs = [error] * len(futures)
+        self._tasks.discard(asyncio.current_task())
+        self._schedule_batch()
         for future, output in zip(futures, outputs, strict=True):
             complete_future(future, output, output if isinstance(output, BaseException) else None)

@@ -227,7 +227,9 @@ class FeedPublisher:
                 or now - subscription.sent_at >= _EMPTY_FEED_SECONDS
             ):
                 subscription.sent_at = now
-                child.send(encode(feed))
+                # The next iteration of a busy event loop is milliseconds away.
+                child.buffer_message(encode(feed))
+                child.flush()
         self._changed_owners, self._ended_runs, self._is_reset = set(), [], False
         self._returned_run_ids = []
 
