@@ -23,7 +23,7 @@ These are from commit 12af8f0e on 128 virtual machines, which has the first two 
 | Step | Network | Alone | Burst | The rest is |
 |---|--:|--:|--:|---|
 | TCP, TLS and the submission | 75 | 95 | 84, 106 | About 8 ms of CPU time in series, more with cold caches |
-| Admission, to the last offer | 0 | 8 | 28, 51 | One commit, and see below |
+| Admission, to the last offer | 0 | 8 | 28, 51 | One commit at the peak of the load |
 | Offer to the hospital | 15 | 15 | 17, 31 | |
 | Envelope to the gateway | 15 | 18 | 19, 34 | |
 | Blob | 0 | 4 | 7, 19 | The previous chunk, the period, a hop and a sync |
@@ -32,6 +32,7 @@ These are from commit 12af8f0e on 128 virtual machines, which has the first two 
 | Result | 15 | 28 | 21, 86 | 3 ms of verification and 1 to 8 of combination; TCP's windows at p99 |
 
 A sync took 0.3 ms there. **So a commit's time is hops and queues for the leader's thread, which was 58% busy and waited for a core for another 23%.**
+Every admission falls in the second of the peak, and most runs' last claims after it. With faster scans, all four commits would take as long as an admission does now.
 
 ## Each change
 
@@ -52,6 +53,7 @@ The first result with intervals also imported `numpy.ma`, through `np.unique`, w
 - **"The result's 55 ms are slow start or the combination."** For typical results they were a round trip that no document listed. Comparing wall and CPU time around the result showed it.
 - **"Batch periods are most of a commit's wait."** Seven settings of the periods, among them none at all, gave a p50 of 152 to 190 ms. The leader's thread needed 1.8 to 2.0 ms per run in all of them,
   at 500 runs a second, and each follower's 1.1 to 1.4. Shorter periods only make more and smaller commits. The first start, with the old period, gave 179 to 295 ms, but its host withheld CPU time.
+- **"An admission has a wait that a claim lacks."** It took 25 ms where a claim took 10. Neither the request cache nor admission control was the cause: the two medians are of different seconds.
 - **"Spreading the owners over the machines relieves the leader."** It cost 10 ms more, and the followers a fifth more CPU time.
 - **"The log's thread waits for the GIL."** A switch interval of 0.2 ms changed nothing.
 
