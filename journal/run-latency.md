@@ -32,7 +32,11 @@ These are from commit 12af8f0e on 128 virtual machines, which has the first two 
 | Result | 15 | 28 | 21, 86 | 3 ms of verification and 1 to 8 of combination; TCP's windows at p99 |
 
 A sync took 0.3 ms there. **So a commit's time is hops and queues for the leader's thread, which was 58% busy and waited for a core for another 23%.**
-Every admission falls in the second of the peak, and most runs' last claims after it. With faster scans, all four commits would take as long as an admission does now.
+Every admission falls in the second of the peak, and most runs' last claims after it. In a later start, the claims of that second took 32 to 40 ms and their blobs 12 to 16.
+So faster scans will move all four commits into the peak.
+
+A call passed nine callbacks on the leader, each in its own iteration of the event loop. At the peak every iteration had a flush of the replica, with its appends, applies and feeds.
+**A commit therefore took about nine flushes.** Two of the changes below shorten that chain, and keep most of it between two flushes.
 
 ## Each change
 
@@ -43,6 +47,8 @@ Every admission falls in the second of the peak, and most runs' last claims afte
 | Checkpoints start in pauses | Every third burst stalled for 60 to 200 ms, and for 300 ms on separate machines | None of three bursts on separate machines had a p99 above 75 ms for a commit | The hub alone; separate machines |
 | The batch period is a third as long | p50 of 156 to 177 ms, with 68 to 76 of scripted delays | 152 to 162 | The hub alone, four bursts each |
 | Partials of results over 16 kB are sent once accepted | Result of 108 kB: 73 to 90 ms. Of 360 kB: 170 to 207. | Not measured yet | Separate machines |
+| A batch starts and ends in two fewer iterations of the event loop, and the feed is written at once | p50 of 159 to 179 ms; p99 of 189 to 235 | 145 to 165; 171 to 227 | The hub alone, six bursts each |
+| The hub's replica flushes every fourth iteration | 145 to 165; 171 to 227 | 139 to 153; 165 to 191 | The hub alone, six and three bursts. Every eighth gave 141 to 146. |
 | No archive starts among the last runs of a burst | | Not measured | |
 | The search for histograms has no read barrier, and a batch does not write its store's row | 3% of a replica's samples for the row | Not measured apart | A profile |
 
@@ -55,6 +61,8 @@ The first result with intervals also imported `numpy.ma`, through `np.unique`, w
   at 500 runs a second, and each follower's 1.1 to 1.4. Shorter periods only make more and smaller commits. The first start, with the old period, gave 179 to 295 ms, but its host withheld CPU time.
 - **"An admission has a wait that a claim lacks."** It took 25 ms where a claim took 10. Neither the request cache nor admission control was the cause: the two medians are of different seconds.
 - **"Spreading the owners over the machines relieves the leader."** It cost 10 ms more, and the followers a fifth more CPU time.
+- **"One append in flight per follower relieves the leader."** `experiments/coalesced_appends.patch` saved a follower a tenth of its CPU time and the leader 3%. The p50 was 142 to 147 ms, against 139 to 153 without it.
+- **"Gateways take the replica's core."** Under `SCHED_BATCH` they gave 148 to 157 ms, against 145 to 165. That machine had no tunnels and no stolen time, so it may still help on virtual ones.
 - **"The log's thread waits for the GIL."** A switch interval of 0.2 ms changed nothing.
 
 ## Why early partials are safe
@@ -80,3 +88,4 @@ Smaller results are not streamed, because each interim reply costs the replica a
 
 The target was 0.19 s at p99 in a burst. The network takes 0.15 s, and a run passes four commits and one blob at the hub, and one or two commits at its last hospital.
 The replicas' CPU time is spread thinly: applying takes about a third of it, messages a third, and no function over 7%. Fewer commits are what would help.
+Three of the last 36 bursts on the hub alone still had a stall of 50 to 100 ms, whose cause is not known. Under lasting load, checkpoints and archives still stall the replicas: in Tenfold, a claim's p99 was 0.38 s.

@@ -48,6 +48,7 @@ _ADDITION_TIMEOUT_SECONDS = 120.0
 _JOINER_TIMEOUT_SECONDS, _JOINER_REDIAL_SECONDS = 6.0, 0.2
 _REMOVAL_TIMEOUT_SECONDS = 10.0
 _POLL_SECONDS = 0.005
+_MAX_FLUSH_DELAY_SECONDS = 0.005
 _logger = logging.getLogger(__name__)
 
 
@@ -82,6 +83,10 @@ class Replica:
         self.has_scanned_since: Callable[[float], bool] = lambda _: False
         # Returns whether a new leader would have to repeat work of this one.
         self.has_work: Callable[[], bool] = lambda: False
+        # The iterations of the event loop from an event to its messages and applies. With several,
+        # a chain of tasks and futures passes in the cheap iterations between two flushes of a busy
+        # replica. See journal/run-latency.md.
+        self.flush_iteration_count = 1
         self._config = config
         self._state_machine = state_machine
         witness = Witness(Path(config.witness_directory), config.group, config.name)
@@ -455,7 +460,14 @@ class Replica:
     def _schedule_flush(self) -> None:
         if not self._is_flush_scheduled:
             self._is_flush_scheduled = True
-            self._loop.call_soon(self._flush)
+            due_time = time.monotonic() + _MAX_FLUSH_DELAY_SECONDS
+            self._loop.call_soon(self._flush_when_due, self.flush_iteration_count, due_time)
+
+    def _flush_when_due(self, iteration_count: int, due_time: float) -> None:
+        if iteration_count > 1 and time.monotonic() < due_time:
+            self._loop.call_soon(self._flush_when_due, iteration_count - 1, due_time)
+        else:
+            self._flush()
 
     def _flush(self) -> None:
         self._is_flush_scheduled = False

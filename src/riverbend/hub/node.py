@@ -55,6 +55,8 @@ _OPENING_RETRY_SECONDS = 0.05
 # Gateways refuse calls once the replica has known no leader for longer than an election takes.
 _OUTAGE_SECONDS = 0.5
 _MAX_FAILED_PROBE_COUNT = 3
+# A gateway's call needs this many iterations to become a proposal, and so does its reply.
+_FLUSH_ITERATION_COUNT = 4
 
 
 class HubNode(Node):
@@ -116,6 +118,7 @@ class HubNode(Node):
         state.on_request_change = request_api.waiters.notify_key
         state.on_owner_change = self._feed.record_owner_change
         state.on_epoch = self._handle_epoch
+        replica.flush_iteration_count = _FLUSH_ITERATION_COUNT
         replica.on_restored = self._handle_restored
         replica.on_members_change = self._publish_settings
         replica.on_role_change = self._handle_role_change
