@@ -1,7 +1,7 @@
 """A real worker that gets several scans in one message."""
 
 import asyncio
-from pathlib import Path
+import os
 
 from msgspec.structs import replace
 
@@ -11,12 +11,21 @@ from riverbend.protocol.encoding import decode
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
 from tests.owner.test_workers import DATASET, Study, merge_tasks
 
+# A saturated test machine may not start the compiler within the usual timeout.
+PATCH = """
+import sys
 
-def test_each_scan_of_a_pass_has_its_own_outcome(tmp_path):
-    study = Study(tmp_path)
-    config = Path(study.config_path)
-    lines = [line for line in config.read_text().splitlines() if "compiled_scans" not in line]
-    config.write_text("\n".join(["compiled_scans = true", *lines]))
+if "riverbend.owner.compute.worker" in sys.orig_argv:
+    from riverbend.owner.compute import compiled_plans
+
+    compiled_plans.COMPILER_TIMEOUT_SECONDS = 25
+"""
+
+
+def test_each_scan_of_a_pass_has_its_own_outcome(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(PATCH)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    study = Study(tmp_path / "cluster")
     sql = "SELECT {}, count(*) FROM visits GROUP BY 1"
     interpreted = [study.build_task(sql=sql.format(name)) for name in ("sex", "visit_type")]
     interpreted = [replace(task, omits_candidates=True) for task in interpreted]

@@ -16,7 +16,7 @@ from riverbend.query.render.expression_sql import Parameters
 from riverbend.storage.snapshot import Snapshot
 from riverbend.storage.tiles.tile_set import LANE_COUNT, HeavyCapacity
 
-# These were fitted to synthetic visits; see journal/compiled-scans.md. A run on an index takes the
+# These were fitted to the benchmarks on synthetic visits. A run on an index takes the
 # first share of the time, and code that values can skip takes the second share of its count.
 _INDEX_SHARE, _VARIABLE_SHARE, _STEP_SECONDS, _FITTED_CYCLE_SECONDS = 0.27, 0.26, 3.4e-9, 7.3e-11
 _SEGMENT_STEP_COUNT, _POOL_STEP_COUNT = 1 << 18, 40_000
