@@ -1,6 +1,6 @@
 # Why scan rounds hide one patient's time
 
-This is the argument for `owner/compute/rounds/`. It covers both designs that [scan-rounds.md](scan-rounds.md) compares: an unpadded round is a padded one whose threshold is 0.
+This is the argument for `owner/compute/rounds/`. An unpadded round is a padded one whose threshold is 0. [scan-rounds.md](scan-rounds.md) has the measurements.
 
 **Claim.** For each dataset and budget year, all times that a researcher or the hub can observe are together (4.4, 1e-5)-DP for one patient, under the assumptions below.
 The scheduler of 0.5 states the same figures for an evidence of 0.97, by a Gaussian approximation. This one has a proof, and an evidence of 0.85.
@@ -22,7 +22,8 @@ p is a plan's `patient_seconds`, and a batch has k distinct runs.
 3. A **draw** at the scale w is X + w × ln(37 / E), where E is a secret exponential. It is an **overrun** if it exceeds a public threshold.
 4. A round has up to eight **levels**. Each has twice the scale of the one below, and its own threshold. The node draws from the widest level down, and stops at the first overrun.
    It replies at that noised time, or at the lowest threshold, the **padded duration**, if there is none. Noise is positive, so the reply is never due before X.
-5. Only after an overrun does each scan's CPU time get a draw, at the same level. Its sensitivity is S for each of its parts, since she can slow them all, plus its own k × p if the round has other scans.
+5. After an overrun, each scan's CPU time gets a draw at the same level, or at the lowest if the round's noised time has reached that scan's CPU limit. A **measurement** is such a draw that is made, and charged, in any case.
+   A CPU time's sensitivity is S for each of its parts, since she can slow them all, plus its own k × p if the round has other scans.
 6. Nothing about the round leaves the node before the reply is due: no error, and no values. Sealing starts only then. The next round, and any other task for its workers, waits too, even if the leader has changed.
 
 So the leader sees the level, the noised times and outcomes that do not depend on her. Its queue, batches, hedges, estimates, deadlines and reports to the hub are post-processing, and need no argument.
@@ -41,8 +42,8 @@ for either sign of d and for every threshold. So a draw that does not overrun ne
 **A year.** Scales and thresholds follow from what has been shown, so the product of these terms over all draws is a martingale with mean 1. If the κ of all overruns never add up to more than K, the mean of the year's L^a is at most exp(K).
 That is a Rényi divergence of K / (a − 1).
 
-With a = 6, the **evidence** of a draw is κ / 15, which is about d² for a small d. `compute_noise_scale` gives a scale at which that is at most the charge, up to d = 0.105. Each level quarters it.
-A round's **stake** covers the time and all CPU times at the lowest level, and is set aside before the round starts. The three accounts never spend more than 0.55 + 0.17 + 0.13 = 0.85. So the divergence is at most 2.55, and
+With a = 6, the **evidence** of a draw is κ / 15, which is about d² for a small d. `compute_noise_scale` gives a scale at which that is at most the charge, up to d = 0.133. Each level quarters it.
+A round's **stake** covers the time and all CPU times at the lowest level, and is set aside before the round starts. The four accounts never spend more than 0.54 + 0.12 + 0.13 + 0.06 = 0.85. So the divergence is at most 2.55, and
 
     epsilon = 2.55 + ln(5 / 6) − ln(6 × 0.8e-5) / 5 = 4.36.
 
@@ -52,7 +53,7 @@ By a Gaussian approximation the best test is right 68% of the time. `tests/owner
 **One statistic** also has its own account, with the limit 0.126 of 0.5. It bounds what is learned of a patient who affects no other statistic.
 If her shift of one part is at most s, no draw of the round moves by more than 2s / (s + S) of its sensitivity. So that account is charged the square of this share.
 
-**The approximation of 0.5 is too kind to plans over pairs.** They have d = 0.29, and the divergence of order 6 is infinite from d = 0.18 on. Rounds keep d lower, which doubles those plans' padding.
+**The approximation of 0.5 is too kind to plans over pairs.** They have d = 0.29, and the divergence of order 6 is infinite from d = 0.18 on. Rounds keep d lower, which [doubles those plans' usual padding](scan-rounds.md#pairs).
 
 ## Cases that need a rule
 
@@ -62,13 +63,18 @@ If her shift of one part is at most s, no draw of the round moves by more than 2
 | An interrupted worker would plan again within the round, which is far more than p | A worker has at most one part of a statistic in a round. |
 | An interrupted scan would omit its sealing | Sealing is outside X. |
 | The event loop sleeps whole milliseconds from its last event, the last worker's reply | A thread sleeps until the absolute time, so the wakeup does not show X modulo 1 ms. |
+| A draw at the lowest level for a CPU limit | The leader sees the noised time, so it charges the CPU times' share of the stake in full. |
+| A short deadline | The round gets a larger stake and a lower threshold. The proof holds for every threshold. |
+| An equal run that joins a started scan | The leader seals it from the same exact values, after the round's reply. |
+| A worker that exits during a round | The reply names it, which the scan's error would show anyway. |
+| A round that waits for its stake's commit, and whose runs end | It is never sent. Its leader returns the stake once that has committed, if it still leads. |
 | A hedge | It is another round, with its own stake. |
 | A round without a reply | It is charged as an overrun at the lowest level. |
 | A wait for a core | It is part of X. Its overrun is paid by the runs' deposits and by savings from earlier deposits, which are spent at the rate of the accrual at most. |
-| A wide plan beside an ordinary one | They are never in one round, and so never on one node at the same time. |
+| A plan with p over 256 µs beside an ordinary one | They are never in one round, and so never on one node at the same time. |
 | A failover | The log holds the spent evidence, the running stakes and a lease, and the new leader counts all that as spent. For plans with p over 12 ms, a round starts only once its stake is committed, and takes it off the log again when it ends. An entry precedes every later hold and decline, as in 0.5. |
 | A wrong clock | It changes only how much has accrued, never the yearly limit. |
-| The year in which a hospital turns rounds on | Each limit shrinks by the share of 0.97 that the other scheduler has spent. |
+| The year of the upgrade | Each limit shrinks by the share of 0.97 that 0.5 has spent. The total stays below 0.97, but that share has only the approximate bound of 0.5. |
 
 ## What is not covered
 
@@ -76,9 +82,8 @@ If her shift of one part is at most s, no draw of the round moves by more than 2
 - **Other processes on the machine** can time a scan through its caches: the replica itself, a worker that plans or seals, and other nodes. Only scans of one node are covered. The replica also handles each worker's reply at its real time.
 - **A worker that is stopped** during a round is killed within 0.1 s, unless it has replied. So whoever can stop it at a chosen microsecond learns whether it had finished, as in 0.5. The same holds for one that is silent for over 10 s.
 - **A leader that loses its role within 0.3 s and one commit of a round's start** may not have stored that round's stake, if p is at most 12 ms and the round has raised the log's total, while the round still delays the next leader's.
-- **A hospital that turns rounds off** within a year, since the other scheduler does not count their evidence.
-- **An interrupt's own latency,** and the smaller reply of an interrupted worker.
-- **One researcher** can use up the savings, which widens the others' noise until those recover. Deposits, and so the widest noise, stay as they are.
+- **An interrupt's own latency,** and the smaller reply of an interrupted worker. A compiled scan checks its limits only between pieces, so a limit within her shift of a check decides whether one more piece runs.
+- **One researcher** can use up the savings, which widens the others' noise until those recover. A flood of runs also lowers the balance, and then the deposits.
 - Loads, an import's thresholds and recovery from engine errors are as in 0.5.
 
 ## Errors in the first version

@@ -1,6 +1,7 @@
 # Scan rounds
 
-[scan-rounds-argument.md](scan-rounds-argument.md) has the mechanism and its proof. This entry has the comparison, and why `scan_rounds` is still off.
+[scan-rounds-argument.md](scan-rounds-argument.md) has the mechanism and its proof. This entry has the comparison with the scheduler of 0.5, and then [the tuning for compiled scans](#bursts-of-compiled-scans).
+Commit 34cad6e2 is the last with both schedulers, and there `timing_campaign --design` runs the same attacks against either. The tables before that section are from its ancestor 7e9cd9e3.
 
 ## Problem
 
@@ -15,10 +16,10 @@ Compiled scans lower p, the time that one patient adds. The question was which d
 - **Padded:** a round is released at its estimate plus a margin. It spends evidence only if it overruns, so the deposits pile up as savings, which buy narrower noise.
 
 Padding halves a lone run's wait at 5 µs, and is 3 and 13 times faster at 20 and 378 µs. Prepaid rounds are as good only in a backlog or on contended cores, and the scheduler falls back to them there.
-So the loser has no code of its own: `timing_year --design prepaid` forces that fallback.
+So the loser has no code of its own. At 7e9cd9e3, `timing_year --design prepaid` forces that fallback.
 
-The switch stays off because, on a fresh dataset with free cores, the scheduler of 0.5 is faster: 1.4 to 2 times at 5 µs, and 2 to 3 times with the first compiled plans. It spends most of its year in the first weeks.
-Turn rounds on once the median p is about 20 µs or less.
+Rounds were at first off by default because, on a fresh dataset with free cores, the scheduler of 0.5 is faster: 1.4 to 2 times at 5 µs, and 2 to 3 times with the first compiled plans. It spends most of its year in the first weeks.
+They became the only scheduler once the median p was 10 µs.
 
 ## A simulated year
 
@@ -101,15 +102,66 @@ Not built:
 - **Padding in CPU time, by spinning.** Waits for a core would then reveal nothing, and neither would a slow core's share. But it burns the margin on every job, about 10 ms for a scan of 3.
 - **Fully oblivious scans.** They need no padding, and give (1, 1e-6). But a prototype took twice the CPU time, 4 to 28% of runs would still be padded, and a defect of 1 µs would be exposed.
 
+## Bursts of compiled scans
+
+The aim was 0.1 s at p99, from a run's arrival at a hospital to its candidate. `timing_year` now models 0.15 ns per row, a median p of 12 µs with one plan in 16 at ten times that, messages, sealing, and stolen time.
+The table has a burst's p99 in ms, as the median of 12 bursts, for 400 runs on 3 × 8 workers and for 150 on 3 × 2. Each row adds to those above. Mixes and the model changed slightly between rows, so only large steps count.
+
+| Step | Large | Large, one node 30% stolen | Small, stolen |
+|---|--:|--:|--:|
+| Before | 570 | 599 | 170 |
+| Four times the deposits in a burst, plans of any p up to 256 µs in one round, measurements with their own account, and whole segments as parts | 466 | 408 | 163 |
+| Replicas divide the queue so that they end together | 350 | 401 | 107 |
+| First estimates from the plan, and constants from a search | 217 | 283 | 159 |
+| Larger stakes for wide plans, and other mixes | 186 | 243 | 89 |
+| Noise that widens with a replica's rate of overruns, and the rest | 167 | 221 | 90 |
+
+**The aim is missed for the large hospital.** Trials on the first row's code show why. With exact estimates and no wide plan it still had 236 ms, and 101 ms only without stalls and without variation among runs.
+Evidence is the scarce resource. An overrun by D costs about (10 S / D)², and a run has 3e-6, so nearly every round has to be padded past the tail of its jitter, or pay noise of 2,500 S / √k for k runs.
+
+| Tried | Result |
+|---|---|
+| Plans of any p in one round, by itself | Worse: 632 against 570. It gained only with the larger deposits. |
+| The free replica takes the whole queue | The next one, free 3 ms later, got one run. Rounds alternated between 30 runs and 1. |
+| A spare core for the leader's own process | 322 and 350 ms against 309 and 365. Dropped. |
+| A search for all constants, over three bursts | It raised the savings 34 times, which no year can pay for. The second search charged for spent savings. |
+| Stakes in proportion to the savings | Later bursts were up to twice as slow as the first ten. Stakes are now constant above a third of the savings' limit. |
+| Estimates from the CPU times of overruns alone | A statistic of 15 ms was estimated at 71 ms, since Gumbel noise has a long tail. |
+| Estimates from a round's elapsed time | A wait for a core then counts as cost. It remains only for pairs, whose CPU times are too noisy. |
+
+Not built, after an estimate on paper:
+
+- **Splitting every run over all workers,** so that they share one pass. S is then the sum of all p, and each run holds the node for 4 ms of margin beside 3 ms of scan.
+- **Starting the next round within the margin.** Her shifts then add up over the chain of rounds, and the margin grows by 0.15 s per second.
+- **A secret assignment of patients to workers.** It would divide S by their number only without shared caches, and only for pieces of about ten tiles.
+
+A third of the workers can still idle beside a full queue, since long rounds and wide plans leave one replica to ordinary runs, also when none is queued.
+
+## What the old scheduler's tests found
+
+They failed 76 of 299 cases against rounds. These were real:
+
+- The CPU limit included 16 scales of the widest level's noise. A first run of 20 s was not interrupted, and its hedges held all three replicas.
+- More parts multiplied a setup time, which raised the estimate, which added parts.
+- An estimate after one run of minutes refused later runs, and could not fall.
+- A worker that always crashed failed every round of its replica.
+- Equal runs did not share a long scan, a compilation of 1 s waited for one of a minute, and a backlog lengthened other researchers' rounds.
+
+Tests of linear plans in bursts now use p = 120 µs, in place of the interpreter's 0.2 to 3 ms. At those, rounds answer about a third as many runs as 0.5 did.
+
+## Pairs
+
+Release 0.5 padded pairs to 43 p with a shift of d = 0.29 scales. A draw that does not overrun is free only if 6 × (1 − exp(−d)) < 1, for any noise with an exponential tail. So no such noise has a proof at that d.
+With d = 0.12, 43 p is 5.2 scales, which noise alone exceeds in 18% of the rounds, each time for a quarter of the account. Privacy comes before availability, so only a run whose deadline needs it gets that margin.
+In the model, over 80% of such runs were in time. With the default deadline, sorted pairs take 24 s, and all of 200 were in time.
+
 ## What stands in the way
 
-- **p.** A backlog pays about 500 p for each run on a worker. A burst within 0.15 s needs a p of about 10 µs.
-- **Backlogs.** With 1,000 runs at once, scans take 33%, 57% and 59% of the time for which rounds hold nodes of 1, 3 and 8 workers. The rest is noise, imbalance and messages.
-- **Mixed plans.** A node executes one round at a time, so plans with a very different p take turns. A hospital with one replica waits for every wide round.
-- **Pairs** are padded to about 8 and 26 s, against 2.5 and 12 s. One overrun takes sorted pairs to the default deadline. They need a lower row limit.
-- **Size.** `rounds/` has 2,200 lines, and would replace 2,500.
-
-The log gets about 85 entries a day, nearly all for a statistic's first round.
+- **Scan time.** On separate machines the largest hospitals needed 0.4 to 0.56 ns per row, so they had a backlog. Scans took 45 to 57% of their workers' time, the wait for a round's last worker 20%, and padding 10%.
+- **Backlogs.** With 1,000 runs at once, modelled scans take 50% of the time for which rounds hold a node of 8 workers, and 26% with 2. The target is 75%.
+- **The gap between two rounds** of a node was 13 to 40 ms in those backlogs. A batch is sealed on one worker, and the leader sends the next round only after the reply.
+- **Stalls.** Spinning to a padded CPU time would make them free, and has a proof. It burns every margin, and needs a guest that does not count stolen time as CPU time.
+- **Handovers.** A new leader forfeits the highest recent stakes, up to about 0.005 for each account, which is four days of the ordinary account's accrual.
 
 ## First runs
 

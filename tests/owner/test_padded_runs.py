@@ -1,5 +1,6 @@
 """The scheduler on a running hospital. No test here has an upper limit on a wait."""
 
+import contextlib
 import os
 import signal
 import time
@@ -58,8 +59,10 @@ def test_pair_statistic_is_padded_and_a_shorter_deadline_costs_nothing(cluster):
             return reasons[-1] != "deadline"
 
         wait_until(is_run_declined, 60)
-        assert reasons[-1] == "needs_deadline_10s"
-        assert "deadline of at least 10 s" in describe_exclusion(reasons[-1])
+        # The compiled plan's margin depends on the instruction set.
+        seconds = int(reasons[-1].removeprefix("needs_deadline_").removesuffix("s"))
+        assert 3 < seconds < 15
+        assert f"deadline of at least {seconds} s" in describe_exclusion(reasons[-1])
         assert owner.get_budget(DATASET).spent == spent
 
 
@@ -70,10 +73,17 @@ def test_paused_workers_are_reported_and_then_replaced(cluster):
     request_id, names = integrate_request(cluster, COUNT_SQL), cluster.get_node_names(HOSPITAL)
     with cluster.connect("rika") as rika:
         rika.wait_for_result(rika.submit_run(request_id).id)
-        for name in names:
-            for pid in list_worker_pids(cluster, name):
-                os.kill(pid, signal.SIGSTOP)
+        worker_pids = {pid for name in names for pid in list_worker_pids(cluster, name)}
+        child_pids = {pid for name in names for pid in list_child_pids(cluster.get_pid(name))}
+        # A node would replace stopped workers at once, unless their template is stopped too.
+        for pid in child_pids:
+            os.kill(pid, signal.SIGSTOP)
         run = rika.submit_run(request_id, deadline_seconds=120)
-        wait_until(lambda: "runs have made no progress" in list_problems())
+        try:
+            wait_until(lambda: "runs have made no progress" in list_problems())
+        finally:
+            for pid in child_pids - worker_pids:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGCONT)
         assert rika.wait_for_result(run.id).state == "complete"
         wait_until(lambda: "progress" not in list_problems())
