@@ -1,7 +1,7 @@
 """The scheduler on a running hospital. No test here has an upper limit on a wait."""
 
-import contextlib
 import os
+import re
 import signal
 import time
 
@@ -73,17 +73,12 @@ def test_paused_workers_are_reported_and_then_replaced(cluster):
     request_id, names = integrate_request(cluster, COUNT_SQL), cluster.get_node_names(HOSPITAL)
     with cluster.connect("rika") as rika:
         rika.wait_for_result(rika.submit_run(request_id).id)
-        worker_pids = {pid for name in names for pid in list_worker_pids(cluster, name)}
-        child_pids = {pid for name in names for pid in list_child_pids(cluster.get_pid(name))}
-        # A node would replace stopped workers at once, unless their template is stopped too.
-        for pid in child_pids:
-            os.kill(pid, signal.SIGSTOP)
+        # A node replaces stopped workers at once, but their stopped template only after seconds.
+        for name in names:
+            for pid in list_child_pids(cluster.get_pid(name)):
+                os.kill(pid, signal.SIGSTOP)
         run = rika.submit_run(request_id, deadline_seconds=120)
-        try:
-            wait_until(lambda: "runs have made no progress" in list_problems())
-        finally:
-            for pid in child_pids - worker_pids:
-                with contextlib.suppress(ProcessLookupError):
-                    os.kill(pid, signal.SIGCONT)
+        pattern = "no worker is running|runs have made no progress"
+        wait_until(lambda: re.search(pattern, list_problems()))
         assert rika.wait_for_result(run.id).state == "complete"
-        wait_until(lambda: "progress" not in list_problems())
+        wait_until(lambda: not re.search(pattern, list_problems()))

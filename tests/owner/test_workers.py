@@ -172,7 +172,7 @@ def test_requests_with_equal_code_share_a_batch_and_every_split_gives_equal_valu
             versions = [reply.engine_version for reply in replies]
             total = replace(batch, exact_parts=exact_parts, part_versions=versions)
             assert await study.compute_values(workers, total, 1) == expected
-            reply = await study.run_task(workers, replace(batch, returns_exact_values=True))
+            reply = await study.run_task(workers, replace(batch, omits_candidates=True))
             shared = replace(second, exact_parts=[reply.exact_values], skipped_run_counts=(1, 0))
             assert await study.compute_values(workers, shared, 1) == expected[1:]
             # A part from other software may have other exact values, so the noise must not repeat.

@@ -286,7 +286,7 @@ class HospitalModel:
         cpu_seconds = min(needed_seconds, task.max_cpu_seconds, task.timeout_seconds / slowdown)
         exact_values = b"%4d" % task.part_index if cpu_seconds == needed_seconds else b""
         wall_seconds = cpu_seconds * slowdown
-        reply = tasks.Computed([], exact_values, wall_seconds, wall_seconds, 0, b"", cpu_seconds)
+        reply = tasks.Computed([], exact_values, cpu_seconds, wall_seconds)
         return seconds + wall_seconds, reply
 
     def draw_result(self, started, elapsed_seconds, outcomes):

@@ -2,7 +2,6 @@
 
 import contextlib
 import ctypes
-import functools
 import os
 import platform
 import struct
@@ -24,20 +23,6 @@ def count_cores(root: Path = Path("/")) -> int:
     # macOS has no CPU affinity.
     count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count()
     return max(int(min(count or 1, read_cpu_quota(root))), 1)
-
-
-@functools.cache
-def _open_scheduler_statistics(process_id: int) -> int:
-    """process_id makes a forked child open its own file."""
-    return os.open("/proc/self/schedstat", os.O_RDONLY)
-
-
-def read_core_wait_seconds() -> float:
-    """Return the total time for which this process was runnable without a core, or 0 if unknown."""
-    try:
-        return int(os.pread(_open_scheduler_statistics(os.getpid()), 64, 0).split()[1]) / 1e9
-    except OSError:
-        return 0.0
 
 
 def lower_priority() -> None:

@@ -115,17 +115,11 @@ class Computed(msgspec.Struct, frozen=True, array_like=True):
 
     candidates: list[Candidate]
     exact_values: bytes
-    # The times of the scan. The time of the rest does not depend on the data.
-    # Noise is added to the first: the elapsed time, or the CPU time with NodeConfig.shares_cores.
-    counted_seconds: _Seconds
+    # The times of the scan, which only the node's gate and its trace may read.
+    cpu_seconds: _Seconds
     wall_seconds: _Seconds
-    # How long the worker has waited for a core since its previous task. Waits within the scan count
-    # only with NodeConfig.shares_cores.
-    core_wait_seconds: _Seconds = 0.0
     # The software that computed exact_values.
     engine_version: bytes = b""
-    # The CPU time of the scan, or None if counted_seconds is that already.
-    cpu_seconds: _Seconds | None = None
 
 
 class ComputePartials(Call[Computed], frozen=True):
@@ -147,12 +141,10 @@ class ComputePartials(Call[Computed], frozen=True):
     timeout_seconds: _Seconds = 1.0
     # The engine versions that computed exact_parts.
     part_versions: list[bytes] = []
-    # A worker plans the statistic again when this changes. See PaddedStatistic.plan_generation.
+    # A worker plans the statistic again when this changes. See Statistic.plan_generation.
     plan_generation: Count = 0
     # How many other runs' values precede and follow those of runs in each of exact_parts.
     skipped_run_counts: tuple[Count, Count] = (0, 0)
-    # Whether a reply with candidates also has their exact values.
-    returns_exact_values: bool = False
     # The CPU time that compiling the plan may take, or 0 for no limit. The other tasks have it too.
     max_compilation_seconds: _Seconds = 0.0
     # By run id: the epsilon of the noise, for each run that refines stored draws.

@@ -46,7 +46,7 @@ from riverbend.storage.snapshot import Snapshot
 from riverbend.storage.tiles.version import TILE_VERSION
 from riverbend.storage.tiles.writer import serve_tile_task
 from riverbend.system.configuration import NodeConfig
-from riverbend.system.cores import lower_priority, read_core_wait_seconds
+from riverbend.system.cores import lower_priority
 from riverbend.system.errors import (
     NeedsRevisionError,
     RiverbendError,
@@ -108,7 +108,6 @@ class _Worker:
         self._plans: dict[str, PlanCache] = {}
         self._compiled_plans: dict[str, CompiledPlans] = {}
         self._chunks = WorkerChunks(config, sockets[0])
-        self._core_wait_seconds = 0.0
         self._memory = ProcessMemory()
         node.on_message = self._handle_message
 
@@ -121,7 +120,6 @@ class _Worker:
             node.reply_error(call_id, reply)
         else:
             node.reply(call_id, reply)
-        self._core_wait_seconds = read_core_wait_seconds()
 
     def _capture_error(
         self, function: Callable[..., _Result], *arguments: object
@@ -213,7 +211,7 @@ class _Worker:
                 if not (outcome := interpret_scan(checked.statistic, task, batch)).values:
                     # The interrupt may have left one of the statistic's lookup tables incomplete.
                     checked.plans.discard_statistic(code)
-            outcomes[index] = self._build_reply(checked, outcome, outcome.core_wait_seconds)
+            outcomes[index] = self._build_reply(checked, outcome)
 
         for index, scan in enumerate(scans):
             if error := self._capture_error(start_scan, index, *scan):
@@ -223,11 +221,8 @@ class _Worker:
             if isinstance(results, RiverbendError):
                 outcomes |= dict.fromkeys(group, results)
                 continue
-            wait_seconds = sum(result.core_wait_seconds for result in results)
             for (index, (checked, _)), result in zip(group.items(), results, strict=True):
-                outcomes[index] = self._capture_error(
-                    self._build_reply, checked, result, wait_seconds
-                )
+                outcomes[index] = self._capture_error(self._build_reply, checked, result)
         return [outcomes[index] for index in range(len(scans))]
 
     def _check_task(
@@ -257,26 +252,13 @@ class _Worker:
         runs = [self._check_run(signed, statistic.code) for signed in task.runs]
         return _CheckedTask(task, plans, statistic, compiled, runs)
 
-    def _build_reply(
-        self, checked: _CheckedTask, outcome: ScanOutcome, scan_wait_seconds: float
-    ) -> tasks.Computed:
-        """scan_wait_seconds are the waits for a core within all scans that shared the pass."""
+    def _build_reply(self, checked: _CheckedTask, outcome: ScanOutcome) -> tasks.Computed:
         task, runs, exact_values = checked.task, checked.runs, outcome.values
-        cpu_seconds, wall_seconds = outcome.cpu_seconds, outcome.wall_seconds
-        wait_seconds = max(read_core_wait_seconds() - self._core_wait_seconds, 0)
-        self._core_wait_seconds += wait_seconds
-        # The waits within a scan grow with its CPU time, so the scheduler may see them only noised.
-        times = wall_seconds, wall_seconds, max(wait_seconds - scan_wait_seconds, 0)
-        if self._config.shares_cores:
-            times = cpu_seconds, wall_seconds, wait_seconds
-        fields = *times, ENGINE_VERSION, None if self._config.shares_cores else cpu_seconds
+        fields = outcome.cpu_seconds, outcome.wall_seconds, ENGINE_VERSION
         if not exact_values:
             return tasks.Computed([], b"", *fields)
-        omits_candidates = task.part_count > 1 or task.omits_candidates
-        is_returned = omits_candidates or task.returns_exact_values
-        exact_part = np.concatenate(exact_values).tobytes() if is_returned else b""
-        if omits_candidates:
-            return tasks.Computed([], exact_part, *fields)
+        if task.part_count > 1 or task.omits_candidates:
+            return tasks.Computed([], np.concatenate(exact_values).tobytes(), *fields)
         engine_version = combine_engine_versions(task.part_versions)
         candidates, release = [], checked.statistic.code.release
         inputs = task.noise_secret, checked.plans.snapshot.row_digest, engine_version
@@ -289,7 +271,7 @@ class _Worker:
             candidates.append(
                 self._seal_candidate(run, noised_values, omitted_count, salt, engine_version)
             )
-        return tasks.Computed(candidates, exact_part, *fields)
+        return tasks.Computed(candidates, b"", *fields)
 
     def _check_run(self, signed: Signed, code: tasks.Code) -> _CheckedRun:
         """The node has checked the run against its request."""

@@ -18,7 +18,6 @@ from riverbend.model.statistic import ParameterDomain, decode_parameters, get_fi
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.plan_cache import PlannedStatistic
 from riverbend.query.render.expression_sql import Parameters
-from riverbend.system.cores import read_core_wait_seconds
 
 _Result = TypeVar("_Result")
 # setitimer takes 0 to mean no timer.
@@ -36,7 +35,6 @@ class ScanOutcome:
     values: ExactValues = field(default_factory=list)
     cpu_seconds: float = 0.0
     wall_seconds: float = 0.0
-    core_wait_seconds: float = 0.0
 
 
 class _ScanInterrupt(BaseException):
@@ -95,7 +93,7 @@ def _call_within_limits(
 
 
 def _read_clocks() -> NDArray[np.float64]:
-    return np.array([time.thread_time(), time.monotonic(), read_core_wait_seconds()])
+    return np.array([time.thread_time(), time.monotonic()])
 
 
 def interpret_scan(

@@ -48,7 +48,9 @@ def draw_result(
         replies = [item for item in parts if isinstance(item, tasks.Computed)]
         cpu_seconds = 0.0
         if noise_scale := scan.get_cpu_noise_scale(level, seconds):
-            cpu_seconds = add_noise(sum(map(_get_cpu_seconds, replies)), noise_scale, generator)
+            cpu_seconds = add_noise(
+                sum(item.cpu_seconds for item in replies), noise_scale, generator
+            )
         # Noise is positive, so this holds for every scan that a worker has interrupted.
         may_be_interrupted = seconds >= scan.task.timeout_seconds
         may_be_interrupted |= scan.may_reach_limit(min(seconds, cpu_seconds))
@@ -57,10 +59,6 @@ def draw_result(
         values = [item.exact_values for item in replies], [item.engine_version for item in replies]
         results.append(ScanResult([], *values, cpu_seconds))
     return RoundResult(seconds, level, results)
-
-
-def _get_cpu_seconds(reply: tasks.Computed) -> float:
-    return reply.counted_seconds if reply.cpu_seconds is None else reply.cpu_seconds
 
 
 async def sleep_until(end_time: float) -> None:
@@ -179,7 +177,7 @@ def _record_scans(
         "scanned",
         call,
         held_worker_count=len(call.collect_worker_indexes()),
-        cpu_seconds=sum(map(_get_cpu_seconds, replies)),
+        cpu_seconds=sum(item.cpu_seconds for item in replies),
         scan_seconds=sum(item.wall_seconds for item in replies),
         part_count=sum(len(scan.worker_indexes) for scan in call.scans),
         load_seconds=call.load_seconds,
