@@ -28,6 +28,8 @@ def _convert_reservations(old: Format5State, new: HubState) -> None:
     rows = old.reservations.rows
     running_ids = {row.rank: key for key, row in sorted(rows.items()) if key in new.runs.running}
     for run_id, row in sorted(rows.items()):
+        if not new.requests.find_state(row.request_id):
+            continue
         prices = RequestPrices(new.requests.load_document(row.request_id))
         terms = prices.build_plain_terms(row.request_id, row.researcher, row.epsilon, row.datasets)
         for dataset in row.datasets:
