@@ -63,6 +63,7 @@ The first result with intervals also imported `numpy.ma`, through `np.unique`, w
 - **"Spreading the owners over the machines relieves the leader."** It cost 10 ms more, and the followers a fifth more CPU time.
 - **"One append in flight per follower relieves the leader."** `experiments/coalesced_appends.patch` saved a follower a tenth of its CPU time and the leader 3%. The p50 was 142 to 147 ms, against 139 to 153 without it.
 - **"Gateways take the replica's core."** Under `SCHED_BATCH` they gave 148 to 157 ms, against 145 to 165. That machine had no tunnels and no stolen time, so it may still help on virtual ones.
+- **"A narrow link needs no stream."** At first its two pulls had one reply each. In one burst on separate machines, the largest hospital then got its runs in clumps 50 ms apart, probably because a stall had made its link seem narrow. Every link now streams.
 - **"The log's thread waits for the GIL."** A switch interval of 0.2 ms changed nothing.
 
 ## Why early partials are safe

@@ -1,9 +1,9 @@
 """A session's stream of work from the hub.
 
 The hub streams each batch of runs as an interim reply, so that no run waits a round trip for the
-next pull. On a narrow link, a pull has one reply. While runs keep arriving from a distant hub, a
-second pull waits to continue the stream. Together they ask for little more than the link carries
-in a round trip, so that no reply waits long behind another.
+next pull. While runs keep arriving from a distant hub, a second pull waits to continue the stream.
+Together they ask for little more than the link carries in a round trip, so that no reply waits long
+behind another.
 """
 
 import asyncio
@@ -145,7 +145,7 @@ class PullStream:
         link, estimator = self._link, self._link.estimator
         window_seconds = 2 * estimator.round_trip_seconds + _QUEUE_SECONDS
         window_bytes = link.compute_download_bytes(window_seconds, _MIN_WINDOW_BYTES)
-        max_pull_count, is_narrow = min(link.window_size, _MAX_PULL_COUNT), link.is_narrow()
+        max_pull_count = min(link.window_size, _MAX_PULL_COUNT)
         return PullWork(
             run_sequence=self._run_sequence,
             integration_sequence=self._integration_sequence,
@@ -157,8 +157,8 @@ class PullStream:
             # A receipt and then an envelope must follow.
             min_remaining_seconds=2 * estimator.report_seconds,
             # A narrow link fetches them in slices, which delay no run.
-            with_closures=not is_narrow,
-            is_streamed=not is_narrow,
+            with_closures=not link.is_narrow(),
+            is_streamed=True,
         )
 
     async def _send_pull(self) -> _Reply | None:
@@ -169,19 +169,19 @@ class PullStream:
         if not pull.is_pipelined:
             self._rewind_time = sent_at
 
-        def measure_reply(work: Work) -> _Reply:
+        def measure_reply(work: Work, is_interim: bool = False) -> _Reply:
             now = link.get_time()
             answered_at = min(sent_at + work.waited_seconds, now)
             if work.runs or (work.closures and work.closures.items):
                 estimator.record_download(len(encode(work)), answered_at, now)
             # The replies to one pull are separate samples, unless they travel together.
-            times = answered_at if pull.is_streamed else sent_at, answered_at, now
+            times = answered_at if is_interim else sent_at, answered_at, now
             estimator.record_pull(*times, link.is_narrow(), queued_byte_count)
             return _Reply(work, sent_at, answered_at)
 
         def queue_reply(work: Work | None) -> None:
             if work:
-                self._interim_replies.put_nowait(measure_reply(work))
+                self._interim_replies.put_nowait(measure_reply(work, is_interim=True))
 
         try:
             durations = timeout_seconds, estimator.transit_seconds, _HEDGE_SECONDS
