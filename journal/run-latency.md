@@ -46,7 +46,7 @@ A call passed nine callbacks on the leader, each in its own iteration of the eve
 | One pull streams its runs as interim replies | Offer after admission: 1.1 ms, p99 19. 0.62 pulls per partial. | 1.7 ms, p99 6.5. 0.06 pulls. | Simulated time, 340 runs a second |
 | Checkpoints start in pauses | Every third burst stalled for 60 to 200 ms, and for 300 ms on separate machines | None of three bursts on separate machines had a p99 above 75 ms for a commit | The hub alone; separate machines |
 | The batch period is a third as long | p50 of 156 to 177 ms, with 68 to 76 of scripted delays | 152 to 162 | The hub alone, four bursts each |
-| Partials of results over 16 kB are sent once accepted | Result of 108 kB: 73 to 90 ms. Of 360 kB: 170 to 207. | 108 kB: p50 of 37 ms in bursts, p99 of 110. 360 kB: 55 and 92. | Separate machines |
+| Partials of results over 16 kB are sent once accepted | A result of 108 kB: p50 of 73 ms, p99 of 107. Two of 360 kB: 168 and 179. | 37 and 110, which is not explained; 55 and 92 | Separate machines |
 | A batch starts and ends in two fewer iterations of the event loop, and the feed is written at once | p50 of 159 to 179 ms; p99 of 189 to 235 | 145 to 165; 171 to 227 | The hub alone, six bursts each |
 | The hub's replica flushes every fourth iteration | 145 to 165; 171 to 227 | 139 to 153; 165 to 191 | The hub alone, six and three bursts. Every eighth gave 141 to 146. |
 | No archive starts among the last runs of a burst | | Not measured | |
