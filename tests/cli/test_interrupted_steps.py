@@ -139,10 +139,12 @@ def test_retry_of_excluded_hospitals_charges_those_once(cli, cluster, rika, caps
     request = approve_request(cluster, **QUESTIONS)
     with cluster.connect("hospital-02-owner-1") as owner:
         owner.set_policy("hospital-02/visits", request_cap=0)
-        for index in range(MAX_CALL_COUNT):
-            result = rika.execute_run(request.id, {"index": index}, min_contributors=1)
-            assert result.contributors == ["hospital-01"]
-        owner.set_policy("hospital-02/visits", request_cap="default")
+        try:
+            for index in range(MAX_CALL_COUNT):
+                result = rika.execute_run(request.id, {"index": index}, min_contributors=1)
+                assert result.contributors == ["hospital-01"]
+        finally:
+            owner.set_policy("hospital-02/visits", request_cap="default")
     arguments = "run", "submit", request.id, "--retry-excluded"
     outputs = interrupt_command(
         cli, cluster, capsys, lambda index: [*arguments, f"--param=index={index}"]
@@ -183,6 +185,8 @@ def test_resumption_is_free(cli, cluster, rika, capsys):
 )
 def test_form_that_is_sent_again_is_free(cluster, rika, fields, form):
     request = approve_request(cluster, **fields)
+    # A late run is not charged, and the first run's deadline includes the compilation of its plan.
+    form = form | {"deadline": "300"}
 
     async def send_form(url, nonce):
         """Return whether the form led to a run's page, and not to the offer to try again."""
@@ -193,7 +197,10 @@ def test_form_that_is_sent_again_is_free(cluster, rika, fields, form):
     async def send_forms():
         async with serve_console(cluster.get_profile_path("rika")) as url:
             assert await send_form(url, "first")
-            run_count = len(rika.list_runs(request_id=request.id))
+            wait_for_runs(rika, request)
+            states = [run.state for run in rika.list_runs(request_id=request.id)]
+            assert set(states) == {"complete"}
+            run_count = len(states)
             for index in itertools.count():
                 with lose_replies(index):
                     if await send_form(url, index):

@@ -80,6 +80,10 @@ def test_pages_compare_a_cost_with_its_part_of_the_budget(
     check_page(owner_page, "preview-unpaced", unpaced_text, "more than is left")
     rika_page.goto(f"requests/{approve_study(cluster, request).id}")
     check_page(rika_page, "request-paced-share", "kept for paced requests")
+    click_button(rika_page, "Start run")
+    refusal_texts = "No run was started", "Nothing was charged", "1 of 1 run left"
+    check_page(rika_page, "run-paced-share-refused", *refusal_texts)
+    assert owner.list_debits(DATASET, request_id=request.id) == []
     rika_page.get_by_label("Minimum contributors").fill("1")
     click_button(rika_page, "Start run")
     check_page(rika_page, "run-paced-share", "there is no result", "kept for paced requests")
