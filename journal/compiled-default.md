@@ -74,6 +74,9 @@ It finds her row count by bisection, so that the tile's height does not affect h
 
 p hardly fell, and sorted pairs scan four times slower. The gain is that the interpreter is not needed for them.
 
+One kind still needs it. A self-join of `DISTINCT` codes that a filter limits to six has no limit on pairs, and was counted at 1.3 s against the interpreter's 1.8 ms, so its runs failed.
+The emitter does not know the plan's cardinalities. Until it does, a plan is interpreted if compiling it would multiply its padding.
+
 ## Where the first count was too low
 
 A test that adds up the executed instructions found the first two. An independent tester with hostile plans found the others, except the last but one, which reading found.

@@ -6,7 +6,7 @@ import pytest
 from riverbend.engine.executor import prepare_statistic
 from riverbend.model.expressions import Constant
 from riverbend.protocol.encoding import decode, encode
-from riverbend.query import limits
+from riverbend.query.binder import declarations
 from riverbend.query.compiler import compile_statistic
 from riverbend.query.plan import Plan, walk_plan
 from tests.engine.compiled.harness import assert_same_values
@@ -46,7 +46,7 @@ def test_one_node_gives_the_release_and_the_values_of_constants(sql, codes, snap
         batch = [{"shift": 0}, {"shift": 1}]
     statistic = make_statistic(sql, 5, **sections)
     plan = compile_statistic(statistic, snapshot.schema)
-    monkeypatch.setattr(limits, "MAX_EXPANDED_CODE_COUNT", len(codes))
+    monkeypatch.setattr(declarations, "MAX_EXPANDED_CODE_COUNT", len(codes))
     expanded = compile_statistic(statistic, snapshot.schema)
     counts = [sum(isinstance(x, Constant) for x in walk_plan(item)) for item in (plan, expanded)]
     assert counts[0] < 30 < len(codes) <= counts[1]

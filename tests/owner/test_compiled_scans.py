@@ -96,3 +96,22 @@ def test_a_hanging_compiler_blocks_a_worker_once_and_stored_code_still_loads(tmp
     with mock.patch("subprocess.run", side_effect=subprocess.TimeoutExpired("llvm", 6)) as run:
         assert [bool(find_plan(plans, age)) for age in (20, 30, 10, 40)] == [0, 0, 1, 0]
     assert run.call_count == 1
+
+
+FEW_GROUPS_SQL = """WITH codes AS (SELECT DISTINCT patient_id, left(diagnosis_code, 3) AS code
+  FROM visits WHERE left(diagnosis_code, 3) IN ('I10', 'E11', 'I50'))
+  SELECT count(*) FILTER (a.code < b.code) FROM codes a JOIN codes b USING (patient_id)"""
+PAIR_SQL = """SELECT count(*) FROM visits a
+  WHERE EXISTS (FROM visits b WHERE b.patient_id = a.patient_id AND a.age * b.age > 9)"""
+
+
+@pytest.mark.parametrize("sql", [FEW_GROUPS_SQL, PAIR_SQL], ids=["few groups", "pairs"])
+def test_a_plan_is_compiled_unless_that_multiplies_its_padding(sql, tmp_path):
+    statistic = make_statistic(sql)
+    snapshot = write_rows(generate_rows(0), tmp_path)
+    plan = compile_statistic(statistic, snapshot.schema)
+    code, limits = SimpleNamespace(statistic=statistic), PlanLimits(plan.patient_seconds, 1)
+    with mock.patch("riverbend.owner.compute.compiled_plans.COMPILER_TIMEOUT_SECONDS", 60):
+        plans = CompiledPlans(snapshot, tmp_path / "objects")
+        compiled = plans.find_plan(b"", SimpleNamespace(code=code, plan=plan, limits=limits))
+    assert bool(compiled) == (sql == PAIR_SQL)

@@ -18,8 +18,6 @@ MAX_SOURCES = 400
 MAX_EXPRESSION_NODES = 50_000
 # The items after IN are cheaper than other terms, so this many count as one.
 LIST_ITEMS_PER_NODE = 4
-# IN has a constant for each code of a code list with at most this many, and otherwise one node.
-MAX_EXPANDED_CODE_COUNT = 100
 MAX_INFERENCE_STEPS = 1_600_000
 # The SELECTs that rank all patients' rows. The statistic is bound once more for each.
 MAX_RANKINGS = 4

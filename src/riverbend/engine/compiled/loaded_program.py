@@ -9,7 +9,14 @@ from typing import Any
 from riverbend.engine.compiled.indexes import derive_partition
 from riverbend.engine.compiled.ir.derived import Derived, Resolver
 from riverbend.engine.compiled.operators.scans import StoredArray
-from riverbend.engine.compiled.program import CYCLE_SECONDS, DRIVER_NAME, Kernel, Program
+from riverbend.engine.compiled.program import (
+    CYCLE_SECONDS,
+    DRIVER_NAME,
+    MARGIN_FACTOR,
+    NOMINAL_STEP_COUNTS,
+    Kernel,
+    Program,
+)
 from riverbend.engine.compiled.toolchain import LoadedCode
 from riverbend.query.plan import Plan
 from riverbend.query.render.expression_sql import Parameters
@@ -62,6 +69,11 @@ class LoadedProgram:
         """Return the most time of one run's scan of heavy tiles that fit capacity."""
         step_seconds, pooled_step_seconds = self.heavy_step_seconds
         return capacity.step_count * step_seconds + capacity.pooled_step_count * pooled_step_seconds
+
+    def estimate_padding_seconds(self) -> float:
+        """Return how long a typical run waits for its margin and its heavy tiles."""
+        heavy_seconds = self.count_heavy_seconds(HeavyCapacity(*NOMINAL_STEP_COUNTS))
+        return MARGIN_FACTOR * self.count_scan_seconds() + heavy_seconds
 
     def estimate_segment_seconds(self, parameters: Parameters) -> float:
         """Return a guess of one run's CPU time on a full segment. It reads nothing private."""

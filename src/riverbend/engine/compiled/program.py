@@ -50,9 +50,9 @@ _CLASS_WIDTH = 1 / 8
 # Tiles up to HEAVY_ROW_LIMIT get their own kernel if the highest cost this much more per step.
 _MIDDLE_KERNEL_RATIO = 1.5
 # A run waits for about this many times what one patient adds to its scan.
-_MARGIN_FACTOR = 250
+MARGIN_FACTOR = 250
 # The heavy and the pooled steps that a typical worker scans for one run.
-_NOMINAL_STEP_COUNTS = 40_000, 40_000
+NOMINAL_STEP_COUNTS = 40_000, 40_000
 # Up to this time, those steps are padded in any case, which delays no other statistic's run.
 _MAX_UNCOMPARED_SECONDS = 1.0
 # The most cycles of a lane without a patient, beside those that its kernel counts for a patient.
@@ -234,7 +234,7 @@ def _emit_driver(declarations: dict[str, str]) -> str:
 
 def _count_heavy_seconds(middle: Kernel, top: Kernel) -> float:
     durations = middle.count_step_seconds(), top.count_step_seconds()
-    return float(sum(map(operator.mul, _NOMINAL_STEP_COUNTS, durations)))
+    return float(sum(map(operator.mul, NOMINAL_STEP_COUNTS, durations)))
 
 
 def _choose_kernels(
@@ -255,7 +255,7 @@ def _choose_kernels(
             kernels.insert(1, emit_kernel(LANE_COUNT, HEAVY_ROW_LIMIT))
         seconds = _count_heavy_seconds(kernels[1] or top, top) if top else math.inf
         if seconds > _MAX_UNCOMPARED_SECONDS and (kernel := single()):
-            is_faster = _MARGIN_FACTOR * kernel.count_patient_seconds() < seconds
+            is_faster = MARGIN_FACTOR * kernel.count_patient_seconds() < seconds
             kernels = [light, kernel] if is_faster else kernels
     if not light:
         kernels = [single()]

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from riverbend.engine.compiled.executor import CompiledStatistic, compile_plan
 from riverbend.engine.compiled.ir.function import UnsupportedPlanError
 from riverbend.engine.compiled.object_files import CompilerTimeoutError
+from riverbend.engine.compiled.program import MARGIN_FACTOR
 from riverbend.engine.memory import compute_min_memory_bytes
 from riverbend.model.statistic import decode_parameters, get_first_parameters
 from riverbend.owner.compute import tasks
@@ -25,6 +26,8 @@ COMPILER_TIMEOUT_SECONDS = 6.0
 # After a timeout, a worker only loads stored object code for this long. Otherwise a compiler that
 # always hangs would block it once for each statistic.
 _PAUSE_SECONDS = 600.0
+# A plan is interpreted if compiling it would multiply its padding by this, to over this time.
+_MAX_PADDING_RATIO, _ACCEPTED_PADDING_SECONDS = 1.5, 0.5
 
 
 class CompiledPlan(NamedTuple):
@@ -73,6 +76,11 @@ class CompiledPlans:
                 self._pause_end_time = time.monotonic() + _PAUSE_SECONDS
             # The compiler reads no row and no text, so its messages depend on no patient.
             _logger.error("a plan could not be compiled", extra={"error": repr(error)[:500]})
+            return None
+        # The counts ignore that a filter or a cast can leave a patient only a few groups to join.
+        interpreted_seconds = MARGIN_FACTOR * statistic.limits.patient_seconds
+        max_seconds = max(_MAX_PADDING_RATIO * interpreted_seconds, _ACCEPTED_PADDING_SECONDS)
+        if compiled.estimate_padding_seconds() > max_seconds:
             return None
         groups = select_tile_groups(snapshot.schema, compiled.columns, compiled.layouts)
         min_bytes = compute_min_memory_bytes(compiled.scratch_bytes)

@@ -24,7 +24,6 @@ from riverbend.model.relations import Relation
 from riverbend.model.release import CLIPPING_UNIT, MAX_COMPONENTS, MAX_MODEL_COMPONENTS
 from riverbend.model.scalars import count_decimal_places, parse_scalar
 from riverbend.model.statistic import KeyDomain, ParameterDomain, Statistic, expand_key_domain
-from riverbend.query import limits
 from riverbend.query.analysis.domains import Domain, make_listed_domain
 from riverbend.query.builders import MAX_INTEGER
 from riverbend.query.refusals import RefusalError
@@ -42,6 +41,8 @@ Declared = TypeVar("Declared")
 
 # A double key matches a declared value in this many significant digits of the largest one.
 DOUBLE_KEY_DIGITS = 12
+# IN has a constant for each code of a code list with at most this many, and otherwise one node.
+MAX_EXPANDED_CODE_COUNT = 100
 _PARAMETER_TYPES = {"int": INTEGER, "date": DATE, "text": TEXT, "boolean": BOOLEAN}
 
 
@@ -235,7 +236,7 @@ class Declarations:
         # The code lists that IN tests as one node, which costs far less than a node for each code.
         self.long_lists: dict[str, Parameter] = {}
         for name, codes in (statistic.code_lists or {}).items():
-            if len(codes) > limits.MAX_EXPANDED_CODE_COUNT:
+            if len(codes) > MAX_EXPANDED_CODE_COUNT:
                 value_type = self.code_lists[name.lower()][0].type
                 self.long_lists[name.lower()] = Parameter(name, value_type, True, tuple(codes))
                 self.parameter_domains[name] = make_listed_domain(codes)
