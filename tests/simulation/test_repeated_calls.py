@@ -65,8 +65,8 @@ def build_decision(credentials, request_id, kind, *nonce):
 
 
 def drop_replies(patch, call_type):
-    def send_without_reply(endpoint, body, send=Endpoint.send_call):
-        reply = send(endpoint, body)
+    def send_without_reply(endpoint, body, on_interim=None, send=Endpoint.send_call):
+        reply = send(endpoint, body, on_interim)
         if not body.startswith(encode(call_type.__name__), 1):
             return reply
         reply.add_done_callback(lambda future: future.cancelled() or future.exception())
