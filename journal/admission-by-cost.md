@@ -37,3 +37,6 @@ The first cost arrived 0.45 s after the first run, since the statistic had no pl
 - Runs that are free by reuse count at their full cost until the measured speed shows otherwise.
 - A run in a ballot counts toward its researcher's limit, but toward no backlog.
 - Other researchers' later runs can overtake a dominant researcher's admitted ones, and make those late.
+- Tenfold still had 4.6% of its runs refused on 128 machines, after 2 to 3 s. The largest hospital answered about 120 runs a second while the burst arrived, and 450 afterward, so the hub expected 25 s
+  of work that ended after 12 to 16 s. A larger share of the deadline would admit them, but would make runs late in a flood whose speed does not rise.
+- A cost omits the round trips of an escrow window below one charge. Of 80 simultaneous runs with a deadline of 10 s and reports of 0.1 s, all were admitted and 41 were late.

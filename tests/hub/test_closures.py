@@ -5,7 +5,7 @@ import pytest
 from riverbend import ConflictError, NotFoundError, UnavailableError
 from riverbend.protocol import hub_calls
 from riverbend.protocol.closures import decode_closure
-from riverbend.protocol.hub_calls import Outcome
+from riverbend.protocol.hub_calls import OUTAGE_SECONDS, Outcome
 from tests.hub.histories import DEADLINE_SECONDS, LOSSES, get_run_id
 
 BACKUP_NAMES = ["empty", "before the request", "pending", "before the run", "open", "answered"]
@@ -315,9 +315,20 @@ def test_each_returned_run_counts_toward_max_runs_once(network, backup_name):
 
 def test_a_run_keeps_its_deadline_when_every_process_of_the_hub_restarts(network):
     run = network.start_run()
-    network.hub.run_for(DEADLINE_SECONDS - 2)
+    network.hub.run_for(DEADLINE_SECONDS - OUTAGE_SECONDS - 1)
     network.restart_process()
-    network.hub.run_for(1.5)
+    network.hub.run_for(OUTAGE_SECONDS + 0.5)
+    assert network.read_run(run).state == "running"
+    network.hub.run_for(1)
+    assert network.read_run(run).state == "failed"
+
+
+def test_a_restart_of_every_process_just_before_the_deadline_starts_it_again(network):
+    """No replica knows how much of the time so far was an outage."""
+    run = network.start_run()
+    network.hub.run_for(DEADLINE_SECONDS - OUTAGE_SECONDS + 1)
+    network.restart_process()
+    network.hub.run_for(DEADLINE_SECONDS - 0.5)
     assert network.read_run(run).state == "running"
     network.hub.run_for(1)
     assert network.read_run(run).state == "failed"

@@ -1,15 +1,18 @@
 """Random histories in which runs compete for limits. ballot_campaign runs longer campaigns."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
+from riverbend import ConflictError
 from riverbend.hub.state.attempts import AttemptTable
 from riverbend.hub.state.ballots import Ballot, BallotTable
 from riverbend.hub.state.prices import PriceTable
 from riverbend.owner.leader.integrations import Integrator
 from riverbend.owner.leader.voter import BlockedRuns
 from riverbend.owner.state.budgets import Budgets
+from riverbend.owner.state.publications import Publication
 from riverbend.privacy.limits import Limits, OpenCharges
 from riverbend.protocol.ballots import ALL_CONTRIBUTORS, DEFAULT_CONTRIBUTORS, Vote
 from riverbend.protocol.closures import PENDING
@@ -113,21 +116,31 @@ def test_seeds_catch_a_deliberate_bug(bug):
     assert_bug_is_caught(run_seed, *BUGS[bug])
 
 
+async def _execute_unanimous_run(workload):
+    request_id = await workload._integrate_request((DATASET,))
+    researcher, run = workload.create_run(request_id, (DATASET,), workload.epsilon, 30_000)
+    signed = researcher.credentials.sign("run", encode(run))
+    call = SubmitRun(signed, is_key_new=True, min_contributors=ALL_CONTRIBUTORS)
+    await researcher.call_for_run(run.compute_id(), call)
+    return await researcher.wait_for_result(run.compute_id())
+
+
 def test_a_hospital_whose_vote_awaits_an_integration_is_not_silent():
     async def integrate_slowly(integrate_request, *arguments):
         await asyncio.sleep(3 * OWNER_SILENCE_SECONDS)
         return await integrate_request(*arguments)
 
-    async def execute_run(workload):
-        request_id = await workload._integrate_request((DATASET,))
-        researcher, run = workload.create_run(request_id, (DATASET,), workload.epsilon, 30_000)
-        signed = researcher.credentials.sign("run", encode(run))
-        call = SubmitRun(signed, is_key_new=True, min_contributors=ALL_CONTRIBUTORS)
-        await researcher.call_for_run(run.compute_id(), call)
-        return await researcher.wait_for_result(run.compute_id())
-
     with (
         open_scenario(1) as scenario,
         inject_bug(Injection(Integrator, "integrate_request", integrate_slowly)),
     ):
-        assert scenario.run_task(execute_run(scenario.workload)).state == "complete"
+        assert scenario.run_task(_execute_unanimous_run(scenario.workload)).state == "complete"
+
+
+def test_a_hospital_whose_dataset_needs_an_import_votes_against_a_run():
+    with (
+        open_scenario(1) as scenario,
+        mock.patch.object(Publication, "may_be_misread", True),
+        pytest.raises(ConflictError, match="import"),
+    ):
+        scenario.run_task(_execute_unanimous_run(scenario.workload))

@@ -241,6 +241,18 @@ def test_a_backlog_at_an_allowance_of_zero_refuses_no_other_researcher(scenario)
     assert set(map(scenario.wait_for_answer, backlog_ids)) == {"delivered"}
 
 
+@mark_known_issue("admission does not count the round trips of a window below one charge")
+def test_a_burst_at_an_allowance_of_zero_makes_no_admitted_run_late(scenario):
+    set_budget(scenario, 100)
+    scenario.set_policy(escrow_allowance=0)
+    delay_reports(scenario, 0.1)
+    assert scenario.execute_run() == "delivered"
+    run_ids = start_runs(scenario, 80, deadline_seconds=10)
+    scenario.simulation.run_for(20)
+    admitted_ids = scenario.checker.hub.answers.keys() & run_ids
+    require_outcome(set(map(scenario.get_answer, admitted_ids)), {"delivered"})
+
+
 def test_an_old_backlog_at_an_allowance_of_zero_makes_no_admitted_run_late(scenario):
     set_budget(scenario, 1000)
     scenario.set_policy(escrow_allowance=0)

@@ -4,6 +4,7 @@ import collections
 import functools
 import math
 
+from riverbend.protocol.ballots import HOLD_SECONDS
 from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
 from tests.faults.checker.index import FINAL_RUN_STATES, Violation, find_regression, get_owner
@@ -213,6 +214,12 @@ def check_exclusions(index):
     def has_cause(run, dataset, reason, seen_at):
         if reason == "deadline":
             duration = run.submission.deadline_seconds * (1 - _CLOCK_RATE_TOLERANCE)
+            return seen_at >= run.submitted_at + duration
+        if reason == "contested":
+            # The run's ballot has expired behind earlier runs.
+            duration = (run.submission.deadline_seconds + HOLD_SECONDS) * (
+                1 - _CLOCK_RATE_TOLERANCE
+            )
             return seen_at >= run.submitted_at + duration
         if reason == "revoked":
             source_ids = _list_source_request_ids(index.ledgers.get(dataset), run.id)

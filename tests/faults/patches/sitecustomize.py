@@ -27,8 +27,11 @@ def ignore_escrow_window():
 def check_budget_at_proposal():
     from unittest import mock
 
+    from riverbend.hub.state.prices import PriceTable
     from riverbend.owner.state.release import ReleaseRule
 
+    # Ballots would keep the runs that exceed a budget together from reaching the hospital.
+    PriceTable.fits_plainly = lambda *_: True
     hold_debit = ReleaseRule.hold_debit
 
     def hold_unchecked(rule, *arguments):

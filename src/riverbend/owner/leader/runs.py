@@ -246,7 +246,7 @@ class RunServer:
         """Return the command for a run that the release rule allows, or another obstacle."""
         state, terms = self._state, offer.terms
         if state.governance.datasets[terms.dataset].may_be_misread:
-            return self._find_unconfirmed_reason(terms)
+            return self.find_unconfirmed_reason(terms)
         if offer.run.is_check:
             return AFFORDABLE
         self._link.expiry_times[terms.run_id] = offer.expiry_time
@@ -296,7 +296,7 @@ class RunServer:
             <= _MAX_EARLY_RUN_SECONDS
         )
 
-    def _find_unconfirmed_reason(self, terms: RunTerms) -> str:
+    def find_unconfirmed_reason(self, terms: RunTerms) -> str:
         """A request that can never run again says so, whatever the dataset needs."""
         payload = self._state.governance.read_integrated_request(terms.request_id, terms.dataset)
         statistic = decode(payload, RequestDocument).draft.statistic

@@ -133,7 +133,7 @@ class HubSession:
         self._voter = Voter(
             *(credentials.identity.group, state, link, self._integrator, queue),
             *(self._runs.reuser, self._reports.add_vote, self._reports.request_heartbeat),
-            *(self._runs.explain_result, self._get_latest_day),
+            *(self._runs.explain_result, self._runs.find_unconfirmed_reason, self._get_latest_day),
         )
         self._pulls = PullStream(link, session.number, version, self._handle_work)
         self._pulls.start_pulls()

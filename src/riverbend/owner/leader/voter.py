@@ -58,6 +58,8 @@ class Voter:
     _request_heartbeat: Callable[[], None]
     # RunServer.explain_result.
     _explain_result: Callable[[RunTerms, str], str]
+    # RunServer.find_unconfirmed_reason.
+    _find_unconfirmed_reason: Callable[[RunTerms], str]
     # Returns RunTerms.day.
     _get_latest_day: Callable[[], int]
     # The numbers of the requests in the hub's last reply, which repeats each until its vote.
@@ -125,6 +127,8 @@ class Voter:
             raise UnavailableError(f"run {terms.run_id} cannot be debited yet")
         if obstacle:
             return Vote(request.number, self._explain_result(terms, obstacle))
+        if state.governance.datasets[terms.dataset].may_be_misread:
+            return Vote(request.number, self._find_unconfirmed_reason(terms))
         budget = state.budgets.get_budget(terms.dataset)
         usage = state.budgets.get_cap_usage(budget, terms.request_id, terms.researcher)
         return Vote(request.number, "", rule.compute_charge(budget, terms).epsilon, usage)
