@@ -123,7 +123,7 @@ def test_all_statistics_run_on_a_cluster(create_cluster, snapshot_paths, snapsho
             draft, plan = load_statistic(path)
             run = rika.submit_run(request_id, choose_values(draft.statistic.parameters))
             result = rika.wait_for_result(run.id)
-            assert rika.get_run(run.id).state == "complete", path.stem
+            assert rika.get_run(run.id).state == "complete", (path.stem, result.excluded)
             parameters = choose_parameters(draft)
             partials = compute_partials(plan, snapshots, parameters)
             exact_table = combine_without_noise(plan, partials, parameters)

@@ -33,8 +33,8 @@ from tests.fuzz.releases import generate_request
 
 HOSPITAL, DATASET = "hospital-02", "hospital-02/visits"
 STAGED_SNAPSHOT_ID = "0" * 64
-# A node accepts these only inside RunTask.
-WORKER_CALL_TYPES = set(typing.get_args(tasks.Task))
+# A node accepts these only inside RunTask, and sends the last only to its workers.
+WORKER_CALL_TYPES = {*typing.get_args(tasks.Task), tasks.ComputePass}
 # None is a valid host:port, so no node resolves or dials one.
 MALFORMED_ADDRESSES = ["", "host", "a..b:1", "x" * 64 + ":1", "127.0.0.1:" + "9" * 5000]
 # These are never mutated, so that they keep such an address.
@@ -134,6 +134,7 @@ class CallGenerator:
             hub_calls.OpenSession(rng.randbytes(16)),
             hub_calls.ListReceipts(100),
             UploadSlice(bytes(32), rng.choice([0, 100]), bytes(100)),
+            hub_calls.ListOpenRuns(self.session),
             hub_calls.PullWork(0, 0, 0, 0.01),
             hub_calls.PullWork(rng.randrange(3), 0, 0, 0.01, self.session, rng.random() < 0.5),
             hub_calls.GetIntegration(request_id),

@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from riverbend.owner.compute import tasks
 from tests.simulation.fake_workers import FakeWorker
 from tests.simulation.fakes import SNAPSHOT_IDS
 from tests.simulation.network_campaign import check_convergence, wait_until
@@ -40,11 +41,11 @@ def check_import_during_recomputation(scenario):
     scenario.start_run()
     replies = []
 
-    def delay_scan(worker, assignment, *arguments, finish_task=FakeWorker._finish_task):
-        if getattr(assignment.task, "runs", None):
-            replies.append((worker._process.call_soon, finish_task, worker, assignment, *arguments))
+    def delay_scan(worker, task, *arguments, finish_task=FakeWorker._finish_task):
+        if isinstance(task, tasks.ComputePass | tasks.ComputePartials):
+            replies.append((worker._process.call_soon, finish_task, worker, task, *arguments))
         else:
-            finish_task(worker, assignment, *arguments)
+            finish_task(worker, task, *arguments)
 
     with mock.patch.object(FakeWorker, "_finish_task", delay_scan):
         scenario.deployment.restore_backup(OWNER, backup)
