@@ -197,6 +197,15 @@ def test_refused_runs_that_return_at_their_retry_times_are_admitted():
     assert len(hub.refusal_waits) <= 2 and len(hub.inbox) > 600
 
 
+def test_open_runs_of_long_margins_refuse_only_runs_like_them():
+    hub = Hub()
+    hub.report_costs(pairs=24)
+    for researcher in ("rika", "other"):
+        hub.open_run(hub.build_run(researcher, request_id="pairs"))
+    assert hub.control.reserve_capacity(hub.build_run("rika")) is None
+    assert type(hub.control.reserve_capacity(hub.build_run("rika", request_id="pairs"))) is Overload
+
+
 def test_a_run_waits_for_the_first_cost_of_its_request():
     hub = Hub()
     hub.add_runs(2, request_id="new")

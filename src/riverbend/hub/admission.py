@@ -11,7 +11,7 @@ import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
-from riverbend.hub.backlogs import MIN_COST_SECONDS, Backlog, Backlogs
+from riverbend.hub.backlogs import LONG_COST_SECONDS, MIN_COST_SECONDS, Backlog, Backlogs
 from riverbend.hub.state.commands import Admission
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.run import Phase, Run
@@ -78,7 +78,8 @@ class AdmissionControl:
         self._reserved_runs: dict[str, tuple[Admission, dict[str, float]]] = {}
         self._researcher_counts: collections.Counter[str] = collections.Counter()
         self._owner_counts: dict[str, int] = collections.defaultdict(int)
-        self._owner_work: dict[str, float] = collections.defaultdict(float)
+        # By owner, and by whether the runs' costs reach LONG_COST_SECONDS.
+        self._owner_work: dict[tuple[str, bool], float] = collections.defaultdict(float)
         # The request of each reserved or running run, and the number of those for each request.
         self._request_ids: dict[str, str] = {}
         self._request_counts: collections.Counter[str] = collections.Counter()
@@ -132,7 +133,7 @@ class AdmissionControl:
         for owner in run.owners:
             counts[owner] += change
         for owner, cost in costs.items():
-            self._owner_work[owner] += change * cost
+            self._owner_work[owner, cost >= LONG_COST_SECONDS] += change * cost
 
     def _count_request(self, run_id: str, request_id: str) -> None:
         if run_id not in self._request_ids:
@@ -214,7 +215,9 @@ class AdmissionControl:
         now, deadline_seconds = self._get_time(), run.deadline_milliseconds / 1000
         backlog = self.backlogs.get_backlog(owner, now)
         cost = costs[owner] = self.backlogs.costs[owner].get(run.request_id, MIN_COST_SECONDS)
-        work = backlog.get_preceding_work(run.researcher) + max(self._owner_work[owner], 0)
+        work = self._owner_work[owner, False]
+        work += self._owner_work[owner, True] * (cost >= LONG_COST_SECONDS)
+        work = backlog.get_preceding_work(run.researcher, cost) + max(work, 0)
         # The number of open runs that precede run, if they had the mean cost.
         rank = open_count * min(work / max(backlog.work, MIN_COST_SECONDS), 1)
         if work < _SHORT_WORK_SECONDS and rank < _SHORT_RUN_COUNT:

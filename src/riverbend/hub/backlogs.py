@@ -12,6 +12,8 @@ from riverbend.hub.state.run import Run
 
 # No run costs an owner less, since its leader handles each one. This is also an unreported cost.
 MIN_COST_SECONDS = 0.001
+# Owners keep a replica free of runs that cost this much, so cheaper ones do not wait for them.
+LONG_COST_SECONDS = 1.0
 _MAX_COST_COUNT = 1024
 # A backlog is counted again after this long, or after the second for each open run of the hub.
 _SAMPLE_SECONDS, _SAMPLE_SECONDS_PER_RUN = 0.1, 100e-6
@@ -32,6 +34,8 @@ class Backlog:
     # By run id. It has the runs that were open at sample_time, or have opened since.
     costs: dict[str, float] = field(default_factory=dict)
     work: float = 0.0
+    # The share of work that is in runs of LONG_COST_SECONDS or more.
+    long_work: float = 0.0
     # The researcher with the most work at sample_time, and her work.
     largest_share: tuple[str, float] = ("", 0.0)
     finished_work: float = 0.0
@@ -48,10 +52,11 @@ class Backlog:
     refusal_time: float = -math.inf
     retry_time: float = 0.0
 
-    def get_preceding_work(self, researcher: str) -> float:
+    def get_preceding_work(self, researcher: str, cost: float) -> float:
         """Owners work in arrival order, but one researcher's backlog delays mostly her own runs."""
         name, work = self.largest_share
-        return self.work if name == researcher else min(self.work, 2 * (self.work - work))
+        work = self.work if name == researcher else min(self.work, 2 * (self.work - work))
+        return work if cost >= LONG_COST_SECONDS else min(work, self.work - self.long_work)
 
 
 class Backlogs:
@@ -98,6 +103,7 @@ class Backlogs:
             else:
                 cost = backlog.costs[run.id] = self._get_cost(self.costs[owner], run.id)
                 backlog.work += cost
+                backlog.long_work += cost * (cost >= LONG_COST_SECONDS)
 
     def get_backlog(self, owner: str, now: float) -> Backlog:
         """Return the backlog of owner, which is counted again if that is due."""
@@ -115,6 +121,7 @@ class Backlogs:
         for run, cost in zip(inbox.values(), backlog.costs.values(), strict=True):
             shares[run.researcher] += cost
         backlog.work, backlog.sample_time = sum(shares.values()), now
+        backlog.long_work = sum(c for c in backlog.costs.values() if c >= LONG_COST_SECONDS)
         backlog.largest_share = max(shares.items(), key=lambda item: item[1], default=("", 0.0))
         return backlog
 
