@@ -145,7 +145,7 @@ async def _generate_load(scenario, runs_per_second):
             await _confirm_budget(scenario, request_id, dataset)
 
     workload = scenario.workload
-    await scenario.set_escrow_allowance(scenario.datasets[0], 0)
+    await scenario.keep_escrow_window_small(scenario.datasets[0])
     async with workload.generate_load(runs_per_second, has_races=True) as request_id:
         tasks = [workload.start_task(keep_confirming(name)) for name in scenario.datasets]
         yield request_id

@@ -212,7 +212,7 @@ async def run_soak(
 ):
     """Return the report of a soak. The whole network loses power between rounds of faults.
 
-    The first hospital sends one envelope at a time, and the last is always short of budget.
+    The first hospital has an escrow window of few runs, and the last is always short of budget.
     With has_default_policies no policy changes, and the load exhausts each year's budget.
     """
     options = {"seed": seed, "deadline_seconds": DEADLINE_SECONDS, "hospital_count": 3} | fields

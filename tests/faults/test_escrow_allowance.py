@@ -130,6 +130,8 @@ async def test_a_healthy_hospital_pays_only_for_its_deliveries_during_its_remova
     async with run_scenario(tmp_path) as scenario:
         workload, admin = scenario.workload, scenario.recorder.get_client("admin")
         await scenario.set_escrow_allowance(DATASET, 0)
+        # The least window then holds one run.
+        await scenario.recorder.set_budget(DATASET, 100 * workload.epsilon)
         request_id = await workload.integrate_request()
         for name in scenario.faults.list_nodes(HOSPITAL):
             scenario.faults.set_disk_faults(name, sync_delay_seconds=0.2)
