@@ -12,3 +12,6 @@ An assumption names its generation, and a proof counts against it only if the pr
 The first plan was for a hospital to store only the generation of its last sync. Generations are random, so the hub could not have placed one that began after the images.
 
 **Test.** `test_a_rollback_to_just_after_a_power_loss_stops_no_intact_hospital` in `tests/simulation/test_hub_rollbacks.py`. The simulator's checker no longer excuses this stop.
+
+**Still open.** The opposite order remains. The hub returns to images while the only hospital that can prove it is absent. The hub and another hospital then lose power, and the first returns.
+Its proof concerns the rollback, but it has seen neither generation, so it also counts against the power loss. A random history showed that. It errs toward the budget, and its scripted history is expected to fail.

@@ -5,6 +5,7 @@ import pytest
 from riverbend import NotFoundError
 from tests.simulation.network_scenario import (
     OWNER,
+    KnownIssueError,
     mark_known_issue,
     open_scenario,
     require_outcome,
@@ -73,4 +74,34 @@ def test_a_rollback_to_just_after_a_power_loss_stops_no_intact_hospital(history)
         )
         deployment.restore_backup("hub", image, is_marked=False)
         simulation.run_for(15)
+        assert not scenario.get_budget().needs_confirmation
+
+
+@mark_known_issue("a late proof of a rollback also counts against a later power loss")
+def test_a_power_loss_after_an_unproved_rollback_stops_no_intact_hospital():
+    with open_scenario(1) as scenario:
+        deployment, simulation = scenario.deployment, scenario.simulation
+        scenario.checker.is_hub_healthy = False
+        prover = deployment.owners[1]
+        image = deployment.create_backup("hub")
+        scenario.run_task(scenario.workload.set_policy(prover, {"escrow_allowance": 1}))
+        for replica in scenario.list_replicas(prover):
+            replica.pause()
+        deployment.restore_backup("hub", image, is_marked=False)
+        simulation.run_for(15)
+        replicas = [*scenario.list_replicas("hub"), *scenario.list_replicas(OWNER)]
+        for replica in replicas:
+            replica.lose_power()
+        for replica in replicas:
+            replica.start()
+        simulation.run_for(15)
+        assert not scenario.get_budget().needs_confirmation
+        for replica in scenario.list_replicas(prover):
+            replica.resume()
+        try:
+            simulation.run_for(15)
+        except AssertionError as error:
+            if "a power loss has stopped a hospital" not in str(error):
+                raise
+            raise KnownIssueError(str(error)) from error
         assert not scenario.get_budget().needs_confirmation
