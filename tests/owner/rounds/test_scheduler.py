@@ -184,6 +184,17 @@ def test_pairs_usually_meet_the_deadline_that_release_0_5_asked_for(patient_seco
     assert sum(map(is_in_time, range(100))) > 80
 
 
+@pytest.mark.parametrize("patient_seconds", [0.25, 0.4])
+def test_two_runs_over_sorted_pairs_fit_the_default_deadline_and_the_hubs_limit(patient_seconds):
+    hospital = HospitalModel()
+    statistic = hospital.create_statistic(patient_seconds)
+    works = [hospital.submit_run(statistic, 0.01) for _ in range(2)]
+    # The hub admits work for three quarters of the deadline, at a speed of 0.8.
+    assert 2 < 0.6 * 30 / (hospital.scheduler.estimate_worker_seconds(statistic) / 3) < 3
+    hospital.run_for(30)
+    assert max(map(hospital.get_wait, works)) < 30
+
+
 def test_estimate_that_refuses_runs_is_measured_again():
     hospital = HospitalModel()
     statistic = hospital.create_statistic(LIGHT_SECONDS)

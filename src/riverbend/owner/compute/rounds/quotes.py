@@ -22,7 +22,7 @@ _IGNORED_SLOWDOWN = 1.3
 # The time of a node's messages to and from its workers.
 MESSAGE_SECONDS = 0.002
 # A margin of over this long, most of the default deadline, shrinks down to this many scales.
-_LONG_SECONDS, _LONG_SCALE_COUNT = 24, 8.5
+LONG_MARGIN_SECONDS, _LONG_SCALE_COUNT = 24, 8.5
 # To meet a deadline a margin shrinks to this many scales, which noise exceeds in 18% of rounds.
 _MIN_MARGIN_SCALE_COUNT = 5.2
 
@@ -87,7 +87,7 @@ def quote_round(statistics: Sequence[Statistic], demand: Demand) -> Quote:
         )
         stake = min(account.quote_stake(*fields) for account in accounts)
         scale = compute_noise_scale(shift, stake.evidence * (1 - CPU_SHARE))
-        count = min(stake.margin_scale_count, max(_LONG_SECONDS / scale, _LONG_SCALE_COUNT))
+        count = min(stake.margin_scale_count, max(LONG_MARGIN_SECONDS / scale, _LONG_SCALE_COUNT))
         if seconds + count * scale <= max_seconds:
             break
     else:

@@ -24,7 +24,7 @@ from riverbend.owner.compute.rounds.queue import (
     RunQueue,
     Statistic,
 )
-from riverbend.owner.compute.rounds.quotes import estimate_delay_seconds
+from riverbend.owner.compute.rounds.quotes import LONG_MARGIN_SECONDS, estimate_delay_seconds
 from riverbend.owner.compute.rounds.selection import (
     RoundSelector,
     check_deadline,
@@ -40,6 +40,8 @@ _SLOW_REPLICA_FACTOR = 1.5
 _CPU_LIMIT_GROWTH = 4
 # Runs join a started batch until their sealing, which no fair share counts, takes this long.
 _MAX_LATE_SEALING_SECONDS = 0.1
+# The hub keeps slack for uncertain costs, which a margin does not need. It counts with this share.
+_EXACT_SHARE = 0.7
 
 Effect = Round | SideAttempt | Release
 
@@ -162,8 +164,11 @@ class RoundScheduler:
         """Return for how long one more run of a backlog holds a worker. All inputs are noised."""
         seconds = statistic.cost.seconds + PART_OVERHEAD_SECONDS + statistic.get_sealing_seconds()
         if (delay_seconds := estimate_delay_seconds(statistic)) > LONG_ROUND_SECONDS:
-            # Long rounds leave up to all replicas but one to others.
-            return (seconds + delay_seconds) * len(self.queue.replicas)
+            least_seconds = estimate_delay_seconds(statistic, is_urgent=True)
+            seconds += _EXACT_SHARE * min(delay_seconds, max(least_seconds, LONG_MARGIN_SECONDS))
+            # Long rounds leave one replica to others.
+            count = max(self.queue.count_replicas(), 1)
+            return seconds * count / max(count - 1, 1)
         # The noise of ordinary runs grows far less than their number.
         return seconds + delay_seconds / (1 if statistic.is_wide else 8)
 
