@@ -17,6 +17,7 @@ cheap and costly runs needs no mean.
 - **Slow commits restart the measurement.** Without that, a burst of 15 s of work with a slow first 2 s had refusals in the model.
 - **The speed also counts from the first answers.** On 128 machines, a version that counted from the first run, with a limit of 70%, refused 19% of Tenfold. It expected 24 s of a hospital that ended after 16.
   That hospital answered 135 runs a second in its first 2 s, 165 in 3 s and 180 overall, so the measurement now takes 3 s.
+- **Runs of 1 s or more count only for each other,** since long rounds leave replicas to others. Until one has finished, the speed of cheaper runs does not refuse them. At its full cost, one run of 25 s in Mixed refused its researcher's runs of 2 ms.
 - **The queue is first in, first out,** except that the researcher with over half of the work delays only herself. That follows the hospitals' virtual clocks.
 
 ## What the first attempts showed
@@ -34,6 +35,7 @@ The first cost arrived 0.45 s after the first run, since the statistic had no pl
 ## What remains
 
 - A long round counts as if only one replica could take it. That is up to twice too high for rounds of 0.4 to 4 s.
+- A hospital with one running replica cannot leave one to cheap runs, so those can be late behind a costly run.
 - Runs that are free by reuse count at their full cost until the measured speed shows otherwise.
 - A run in a ballot counts toward its researcher's limit, but toward no backlog.
 - Other researchers' later runs can overtake a dominant researcher's admitted ones, and make those late.

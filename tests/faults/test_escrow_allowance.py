@@ -49,6 +49,8 @@ async def test_a_fault_during_the_commit_of_holds_costs_no_allowance(tmp_path, f
             else:
                 await faults.kill(*faults.list_nodes("hub"))
                 await asyncio.sleep(5)
+                # The outage extends the deadlines, so the hospital must also miss the rest of them.
+                faults.cut_links(names, faults.list_nodes("hub"))
                 faults.start(*faults.list_nodes("hub"))
             await asyncio.gather(*map(workload.read_result, runs))
             await faults.repair_all()

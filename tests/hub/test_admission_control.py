@@ -230,6 +230,17 @@ def test_the_costly_backlog_of_one_researcher_refuses_no_burst_of_others(researc
     assert isinstance(hub.assess_run(hub.build_run("other", 30, "costly")), OverloadedError)
 
 
+def test_a_costly_run_refuses_only_the_costly_runs_of_its_researcher():
+    hub = Hub()
+    hub.report_costs(costly=25)
+    hub.run_seconds["costly"] = 25
+    hub.add_runs(1, "author", 60, "costly")
+    for _ in range(100):
+        assert hub.assess_run(hub.build_run("author")) is None
+        hub.add_runs(1, "author")
+    assert isinstance(hub.assess_run(hub.build_run("author", 30, "costly")), OverloadedError)
+
+
 @pytest.mark.parametrize("is_silent", [False, True])
 def test_only_a_silent_owner_without_answers_causes_no_refusal(is_silent):
     hub = Hub(run_seconds=0.03)

@@ -226,6 +226,9 @@ class AdmissionControl:
         is_lasting = is_overloaded and now >= backlog.overload_time + _OVERLOAD_SECONDS
         share = _OVERLOADED_DEADLINE_SHARE if is_lasting else DEADLINE_SHARE
         max_seconds, speed = share * deadline_seconds, backlog.speed
+        if cost >= LONG_COST_SECONDS and not backlog.has_finished_long_run:
+            # The speed of cheaper runs says nothing about those that are mostly padding.
+            speed = max(speed, _ASSUMED_SPEED)
         if work + cost <= speed * max_seconds:
             return None
         # While runs are refused, the hub's own backlog is part of the overload.

@@ -39,6 +39,7 @@ class Backlog:
     # The researcher with the most work at sample_time, and her work.
     largest_share: tuple[str, float] = ("", 0.0)
     finished_work: float = 0.0
+    has_finished_long_run: bool = False
     # (time, finished_work) at the start of the previous and of the current period.
     periods: collections.deque[tuple[float, float]] = field(
         default_factory=lambda: collections.deque(maxlen=2)
@@ -132,6 +133,7 @@ class Backlogs:
         if ended_costs := [cost for run_id, cost in backlog.costs.items() if run_id not in inbox]:
             # A run that has ended at its deadline is no finished work.
             answered_share = min((answer_count - backlog.answer_count) / len(ended_costs), 1)
+            backlog.has_finished_long_run |= max(ended_costs) >= LONG_COST_SECONDS
             backlog.finished_work += sum(ended_costs) * answered_share
         backlog.answer_count, periods = answer_count, backlog.periods
         # A period also lasts for a few answers, which can take longer.
