@@ -137,6 +137,12 @@ Not built, after an estimate on paper:
 
 A third of the workers can still idle beside a full queue, since long rounds and wide plans leave one replica to ordinary runs, also when none is queued.
 
+A simulated year with one node 30% stolen, at commit 118d0a3c, gave these burst p99s for the first and the last 30 days: 79 and 81 ms for the small hospital, and 197 and 251 ms for the large one.
+**The second misses the limit of 1.2 times.** With 3,400 runs a day and a daily burst of 400, that hospital spends more than accrues. Over four histories of 55 bursts, the small one's last ten took 0.93 to 1.01 times as long as its first ten.
+
+At e73a88e1, five of the attacks were right at most 56%, 58% and 59% of the time with 1, 10 and 40 statistics at 5 µs, and 57%, 60% and 60% on sorted pairs. The last two of each rest on two series.
+With 24 series of 10 statistics, the best attack on sorted pairs had 55%, and a Fisher information of 0.074 for a charge of 0.13.
+
 ## What the old scheduler's tests found
 
 They failed 76 of 299 cases against rounds. These were real:

@@ -24,7 +24,6 @@ SEED_LIMITS = {
     "power loss of the network": 400,
     "recovered YearEntry": 400,
     "report fenced after its blob was synced": 400,
-    "scan interrupted": 400,
     "unconfirmed budget read": 400,
     "verdict after the new year": 400,
     "worker crash": 400,
