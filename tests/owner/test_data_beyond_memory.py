@@ -71,6 +71,21 @@ if "riverbend.system.descriptor_store" in sys.orig_argv:
     socket.recv_fds = receive_logged
     time.monotonic = lambda read=time.monotonic: read() / 10
 """
+# This takes longer than the leader waits for a worker that plans a known statistic.
+SLOW_COMPILER_PATCH = """
+import sys
+import time
+
+if any("compute.worker" in item for item in sys.orig_argv):
+    from riverbend.owner.compute import compiled_plans
+
+    def compile_slowly(*arguments, compile_plan=compiled_plans.compile_plan, **options):
+        time.sleep(2.5)
+        return compile_plan(*arguments, **options)
+
+    compiled_plans.COMPILER_TIMEOUT_SECONDS = 25
+    compiled_plans.compile_plan = compile_slowly
+"""
 WARNING = "the data exceed this node's memory"
 
 
@@ -141,6 +156,12 @@ def test_answers_are_right_with_any_memory_also_after_a_node_is_killed(
     wait_until(lambda: hospital.count_warnings() == (0 if resident_segment_count else 3))
     hospital.cluster.stop(hospital.cluster.find_leader(HOSPITAL).name, force=True)
     hospital.check_answers(request_id)
+
+
+def test_tiles_are_loaded_ahead_after_a_slow_compilation(create_cluster, tmp_path, monkeypatch):
+    hospital = Hospital(create_cluster, tmp_path, monkeypatch, 1, SLOW_COMPILER_PATCH)
+    hospital.approve_request()
+    wait_until(lambda: hospital.list_loads() == [[["0", "age"]]] * 3)
 
 
 def test_a_killed_hospital_keeps_its_tiles(create_cluster, tmp_path, monkeypatch):

@@ -38,6 +38,8 @@ _IDLE_SECONDS = 1.0
 # Workers plan this many of the newest requests before any run needs them.
 _PLANNED_REQUEST_COUNT = 256
 _PLANNING_INTERVAL_SECONDS, _PLANNING_TIMEOUT_SECONDS = 0.1, 2.0
+# This outlasts a compilation, without whose result no arrays are loaded ahead.
+_FIRST_PLANNING_SECONDS = 10.0
 _MAPPING_TIMEOUT_SECONDS = 10.0
 # The leader keeps this many of the most recently run statistics, and plans any other again.
 MAX_STATISTIC_COUNT = 4096
@@ -330,8 +332,9 @@ class ComputeDriver:
             workers = [worker for worker in workers if worker.replica == workers[0].replica]
             planned.update(workers)
             plan = functools.partial(self._plan_statistic, key, request_id, BACKGROUND_RESEARCHER)
+            seconds = _PLANNING_TIMEOUT_SECONDS if key in self._plans else _FIRST_PLANNING_SECONDS
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_PLANNING_TIMEOUT_SECONDS):
+                async with asyncio.timeout(seconds):
                     await asyncio.gather(*map(plan, workers), return_exceptions=True)
 
     def _is_published(self, key: StatisticKey) -> bool:
