@@ -72,3 +72,24 @@ One searched join is half of that, since its count is 20 times its time on these
 | Counting a column's memory once in a shared pass | It saves an estimated 4% of a scan, but the bound would rest on what stays in the second-level cache. |
 
 Not built: a class of its own for patients over 2,048 rows, whose threshold counts patients. While they are few it needs one tile, so the least pool would have 20,000 steps in place of 32,768.
+
+## Thresholds at 1/80
+
+An independent test objected that 1/32 is weaker than the 1/73 with which the highest patient of `visits` adds a segment, and the bound on answer time may only get tighter.
+So every 32 in the argument is now 80, and the threshold of small snapshots has a range of 1.3 million rows. The figures above are for 32. These are counted, for a step of 45 ns:
+
+| | 1/32 | 1/80 |
+|---|---|---|
+| Least capacity of a segment and partition | 2,048 steps, 0.09 ms | 4,352 steps, 0.20 ms |
+| Least pool | 32,768 steps, 1.5 ms | 57,344 steps, 2.6 ms |
+| Added to a run on 19 segments | | 68,000 steps, 3.1 ms |
+
+**Two things remain weaker than in 0.5.** A patient of 129 to 512 rows passes a threshold up to 29 times as often as she adds a segment, and so does a pooled one if `patient_row_limit` is low.
+And these thresholds come on top of the segments', so their probabilities add up, in each import whose heavy rows have changed.
+
+| Design that would close it | Cost |
+|---|---|
+| A capacity that the schema declares, as a share of a segment for each layout, with a threshold only beyond it | No patient changes anything below that share, in any import. A tenth of the rows takes 25,000 steps in the base layout, against 19,000 now. A partition needs a declared share too, or pays as much. |
+| Pooling all heavy patients, with thresholds 1.3 million rows apart for each layout | Every patient has at most the segments' rate, though still in addition to it. The least pool has 139,000 steps, or 6 ms for every run, and the segments have none. At 150 million rows a run pays about as much as now, but the pool has to be divisible among workers. |
+
+The first is the only one that adds nothing to the bound of 0.5, and so is the next step.

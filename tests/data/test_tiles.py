@@ -214,7 +214,7 @@ def test_capacity_changes_only_at_secret_thresholds():
     def compute_capacities(height_sum):
         return np.array([heavy_region.compute_capacity(height_sum, 512, 3, x) for x in secrets])
 
-    secrets = [b"%d" % number for number in range(5_000)]
+    secrets = [b"%d" % number for number in range(15_000)]
     expected = len(secrets) / heavy_region.THRESHOLD_PATIENT_COUNT / 3
     for height_sum in range(0, 300_000, 37_001):
         change_count = (
@@ -225,15 +225,29 @@ def test_capacity_changes_only_at_secret_thresholds():
     assert len(set(compute_capacities(100_000))) == 2
 
 
+@pytest.mark.parametrize(
+    ("row_count", "limits"),
+    [
+        (ROW_LIMIT, (ROW_LIMIT, 1)),
+        pytest.param(512, (512, 3), marks=pytest.mark.xfail(reason="its thresholds are closer")),
+    ],
+)
+def test_patient_passes_a_threshold_no_more_often_than_she_adds_a_segment(row_count, limits):
+    """She adds a segment with at most her rows over 1.2 million."""
+    sums = range(0, 12_000_000, row_count)
+    capacities = {heavy_region.compute_capacity(item, *limits, b"a") for item in sums}
+    assert len(capacities) - 1 <= 10
+
+
 def test_patient_changes_no_capacity_unless_she_passes_a_threshold(tmp_path):
     def compute_capacities(row_counts, secret):
         options = {"threshold_secret": secret, "salt": "1"}
         return list_capacities(write_visits(tmp_path, [2, 300, 600, *row_counts], **options))
 
-    # These secrets have no threshold within her rows, like 31 of 32 for the highest patient.
+    # These secrets have no threshold within her rows, like 79 of 80 for the highest patient.
     expected = compute_capacities([], b"a")
     assert compute_capacities([512], b"a") == compute_capacities([ROW_LIMIT], b"a") == expected
-    assert compute_capacities([512] * 97, b"a") != expected
+    assert compute_capacities([512] * 241, b"a") != expected
 
 
 @pytest.mark.parametrize(
@@ -322,7 +336,7 @@ def test_other_tiles_need_another_version(tmp_path):
             "visits/offsets"
         ]
         digest.update(offsets.tobytes())
-    assert (TILE_VERSION, digest.hexdigest()[:16]) == (1, "88bfa8bf2486412e")
+    assert (TILE_VERSION, digest.hexdigest()[:16]) == (2, "286d23c0789adc9a")
 
 
 @pytest.mark.parametrize("archive_name", ARCHIVE_NAMES)

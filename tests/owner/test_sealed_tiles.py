@@ -117,7 +117,7 @@ def test_padding_of_a_load_follows_from_its_groups_and_size_class(
     monkeypatch.setattr(cache, "is_small_snapshot", lambda _: False)
     asyncio.run(replica.load_part(replica.create_cache(2**40), AGE_TILES, 0, 4))
     byte_count = cache.count_load_bytes(AGE_TILES.values())
-    assert skip_padding == [byte_count * 2**21 // 8_000_000, byte_count]
+    assert skip_padding == [byte_count // 4, byte_count]
 
 
 @pytest.mark.parametrize("is_small", [False, True])

@@ -12,7 +12,8 @@ from riverbend.storage.format import Manifest
 
 # Up to this many rows, a snapshot has one segment under any factor.
 _MAX_COVERED_ROW_COUNT = 1 << 19
-SMALL_ROW_COUNT = 1 << 20
+# The range of this threshold is wider than that of the first segment, so it is passed less often.
+SMALL_ROW_COUNT = 7 << 18
 
 
 @dataclass(frozen=True)

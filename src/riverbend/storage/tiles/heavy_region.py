@@ -17,7 +17,8 @@ from riverbend.storage.thresholds import count_passed_thresholds
 from riverbend.storage.tiles.tile_set import LANE_COUNT
 
 # A patient at a region's limit passes one of its thresholds with at most 1 over this probability.
-THRESHOLD_PATIENT_COUNT = 32
+# That is below the 1/73 with which 16,384 rows add a segment.
+THRESHOLD_PATIENT_COUNT = 80
 # A snapshot has one pool up to this sum of heights, and then one more for each such sum.
 POOL_ROW_COUNT = 1 << 21
 

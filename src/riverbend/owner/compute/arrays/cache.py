@@ -30,9 +30,9 @@ from riverbend.storage.array_groups import (
     count_nominal_bytes,
     list_part_segments,
 )
-from riverbend.storage.format import SEGMENT_ROW_COUNT, SnapshotError
+from riverbend.storage.format import SnapshotError
 from riverbend.storage.sealed_chunks import EXHAUSTION_ERRORS, SealedChunk, close_unused_chunks
-from riverbend.storage.thresholds import SMALL_ROW_COUNT, is_small_snapshot
+from riverbend.storage.thresholds import is_small_snapshot
 from riverbend.storage.tiles.chunks import derive_chunks
 from riverbend.storage.tiles.groups import list_chunk_groups
 from riverbend.system.configuration import NodeConfig
@@ -46,8 +46,8 @@ _LOAD_SECONDS, LOAD_SECONDS_PER_BYTE = 0.02, 1.2e-9
 # Deriving tiles adds the time of loading this multiple of their nominal size, and of these sizes
 # for the order of the base layout and for that of each index.
 _DERIVATION_FACTOR, _BASE_LAYOUT_BYTES, _INDEX_LAYOUT_BYTES = 1, 200_000_000, 700_000_000
-# A small snapshot has at most as many slots for its rows as for its filled pool.
-_SMALL_SLOT_COUNT = 2 * SMALL_ROW_COUNT
+# The share of a segment's time for a small snapshot. Near the threshold, its first loads are late.
+_SMALL_LOAD_SHARE = 1 / 4
 # Verifying a chunk of the previous process takes this share of the time of a load.
 _RECOVERY_SHARE = 1 / 4
 # Those that no load has claimed are freed after this time.
@@ -423,7 +423,7 @@ class ArrayCache:
         try:
             byte_count = count_load_bytes(groups)
             if tile_groups and self._is_small(cache_id):
-                byte_count = byte_count * _SMALL_SLOT_COUNT // SEGMENT_ROW_COUNT
+                byte_count = int(byte_count * _SMALL_LOAD_SHARE)
             await self._complete_loads(entries, byte_count, read_in_thread)
         except Exception as cause:
             error = self._report_failure(snapshot_id, cause)
