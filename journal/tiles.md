@@ -101,6 +101,7 @@ The workers' CPU time without a fault hardly differed, at 0.66 to 0.88 against 0
 An independent test found that one pooled patient of 16,384 rows adds 524,288 slots to each layout, and so 13 to 28 ms. In a snapshot of 500,000 rows, a load was then late with a probability of 0.61 to 0.72, against 0.05 to 0.07 without her.
 The pool is now derived with empty steps up to its capacity. The same four loads then differ by 0.2 to 8 ms, on a saturated machine, and are shorter with her.
 A small snapshot keeps those steps, up to 60 MB for `visits`, so that mappings are equal too. A load of 5,000 rows now takes 30 to 40 ms for one column, and 0.25 s for all tiles.
+Those figures precede the [thresholds at 1/80](heavy-tiles.md#thresholds-at-180), which make the filled pool 1.75 times as large and the small class end at up to 1.8 million rows.
 
 At the default limit of 100,000 rows, the same filling took 3 GB and 4 s for 3,000 rows of `omop`, so such schemas still have the leak.
 The cause is that a lone patient occupies 32 lanes. Storing the highest tile without its empty lanes would remove both that and the filling.

@@ -12,6 +12,7 @@ from riverbend.owner.compute.arrays import cache, kept_chunks
 from riverbend.owner.compute.arrays.worker_chunks import WorkerChunks
 from riverbend.storage import array_groups
 from riverbend.storage.array_groups import count_nominal_bytes
+from riverbend.storage.checksums import verify_segment_hashes
 from riverbend.storage.format import SnapshotError
 from riverbend.storage.sealed_chunks import SealedChunk, map_chunk
 from riverbend.storage.tiles import chunks, writer
@@ -20,6 +21,7 @@ from riverbend.storage.tiles.layouts import list_tile_layouts
 from riverbend.system.errors import UnavailableError
 from riverbend.system.processes import send_descriptors
 from tests.data.samples import SCHEMA
+from tests.data.test_tiles import write_visits
 from tests.owner.test_sealed_arrays import AGE, Replica, start_tile_writer
 from tests.owner.test_sealed_arrays import skip_padding as skip_padding
 
@@ -128,6 +130,19 @@ def test_only_public_sizes_decide_which_chunks_have_huge_pages(tmp_path, monkeyp
     loaded = asyncio.run(replica.load_part(replica.create_cache(2**40), AGE_TILES, 0, 4))
     # The bitmap of present rows is too small in any snapshot.
     assert [chunk.size == 2 << 20 for chunk in loaded] == [not is_small, False, not is_small]
+
+
+def test_the_highest_patient_changes_no_size_of_a_small_snapshots_columns(tmp_path):
+    def list_column_sizes(directory, row_counts):
+        snapshot = write_visits(directory, row_counts, threshold_secret=b"a")
+        (directory / "checksums").write_bytes(
+            verify_segment_hashes(snapshot.directory, snapshot.manifest)
+        )
+        paths = str(snapshot.directory), str(directory / "checksums")
+        task = chunks.TileTask(*paths, 0, list(AGE_TILES.values())[1:])
+        return [x.size for x in chunks.derive_chunks(asyncio.run(start_tile_writer()), task)[0]]
+
+    assert list_column_sizes(tmp_path / "a", [1]) == list_column_sizes(tmp_path / "b", [1, 16_384])
 
 
 class FakeStore:
