@@ -2,14 +2,20 @@
 
 import asyncio
 import os
+from types import SimpleNamespace
 
 from msgspec.structs import replace
 
 from riverbend.owner.compute import tasks
+from riverbend.owner.compute.worker_scans import CompiledScan, execute_pass
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import decode
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError
+from tests.engine.compiled.harness import compile_here
+from tests.engine.compiled.test_executor import SEARCH_SQL
 from tests.owner.test_workers import DATASET, Study, merge_tasks
+from tests.query.generator import generate_rows, write_rows
+from tests.query.harness import compile_sql
 
 # A saturated test machine may not start the compiler within the usual timeout.
 PATCH = """
@@ -60,3 +66,13 @@ def test_each_scan_of_a_pass_has_its_own_outcome(tmp_path, monkeypatch):
         assert values == [b"", b"", expected[0], *expected]
 
     asyncio.run(check())
+
+
+def test_a_worker_pads_the_heavy_tiles(tmp_path):
+    snapshot = write_rows(generate_rows(0), tmp_path)
+    statistic = compile_here(compile_sql(SEARCH_SQL), {}, snapshot)
+    capacity = snapshot.get_tile_set(0, statistic.layouts[-1]).get_heavy_capacity()
+    task = SimpleNamespace(part_index=0, part_count=1, max_cpu_seconds=60, timeout_seconds=600)
+    [outcome] = execute_pass([CompiledScan(statistic, task, [{}])])
+    # The real scan of these few rows takes about a millisecond.
+    assert outcome.values and outcome.cpu_seconds >= statistic.count_heavy_seconds(capacity) > 0.02
