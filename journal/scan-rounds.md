@@ -143,6 +143,10 @@ A simulated year with one node 30% stolen, at commit 118d0a3c, gave these burst 
 At e73a88e1, five of the attacks were right at most 56%, 58% and 59% of the time with 1, 10 and 40 statistics at 5 µs, and 57%, 60% and 60% on sorted pairs. The last two of each rest on two series.
 With 24 series of 10 statistics, the best attack on sorted pairs had 55%, and a Fisher information of 0.074 for a charge of 0.13.
 
+`benchmarks.answer_time --linear --function avg --rows 2e5 --trials 20` ran six times on an idle machine, at 27e4f991 and its parent. **It is not conclusive,** since its control was not detected and 20 trials have an error of 0.09.
+The wait's AUC was 0.45 to 0.48 for a patient of 128 rows, 0.49 and 0.58 for one of 16,000, and 0.49 for 8,000 patients of 128 rows, who probably add less than the margin hides.
+Under a short deadline it was 0.34 to 0.61, 0.62 and 0.71, and 0.68. The probe's was 0.20 to 0.61. The large patient's figures need more trials.
+
 ## What the old scheduler's tests found
 
 They failed 76 of 299 cases against rounds. These were real:

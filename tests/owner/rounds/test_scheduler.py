@@ -88,6 +88,29 @@ def test_random_traffic_ends_and_every_round_has_noise_for_its_layout(seed):
         assert len(uses) == len(set(uses))
 
 
+@pytest.mark.parametrize("stall_seconds", [0, 0.03, 3], ids=["none", "overruns", "past the limit"])
+def test_accounts_are_charged_for_every_scale_that_the_gate_has_shown(stall_seconds):
+    def record_draws(started, *arguments):
+        result, call = draw_result(started, *arguments), started.call
+        if (level := result.overrun_level) is not None:
+            shown[False] += (call.sensitivity_seconds / (call.noise_scale * 2**level)) ** 2
+        for scan in call.scans:
+            if scale := scan.get_cpu_noise_scale(level, result.seconds):
+                shift = call.sensitivity_seconds * len(scan.worker_indexes)
+                shown[bool(scan.measurement_scale)] += (shift / scale) ** 2
+        return result
+
+    # By whether the draws are measurements.
+    hospital, shown = HospitalModel(), {False: 0.0, True: 0.0}
+    draw_result, hospital.draw_result = hospital.draw_result, record_draws
+    hospital.draw_stall_seconds = lambda *_: stall_seconds
+    measured = hospital.create_statistic(LIGHT_SECONDS)
+    for statistic in (create_known_statistic(hospital, 0.005, 1e-4), measured):
+        assert measure_wait(hospital, statistic, 0.005) < 30
+    assert shown[False] <= measured.account.spent_evidence
+    assert 0 < shown[True] <= measured.measurement_account.spent_evidence
+
+
 def invert_noise_scale(shift, noise_scale):
     evidence = (noise_scale / shift - 2.5) ** -2
     assert noise.compute_noise_scale(shift, evidence) == pytest.approx(noise_scale)

@@ -41,7 +41,7 @@ _CPU_LIMIT_GROWTH = 4
 # Runs join a started batch until their sealing, which no fair share counts, takes this long.
 _MAX_LATE_SEALING_SECONDS = 0.1
 # The hub keeps slack for uncertain costs, which a margin does not need. It counts with this share.
-_EXACT_SHARE = 0.7
+_EXACT_SHARE = 0.6
 
 Effect = Round | SideAttempt | Release
 
