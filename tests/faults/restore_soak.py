@@ -145,7 +145,6 @@ async def _generate_load(scenario, runs_per_second):
             await _confirm_budget(scenario, request_id, dataset)
 
     workload = scenario.workload
-    await scenario.keep_escrow_window_small(scenario.datasets[0])
     async with workload.generate_load(runs_per_second, has_races=True) as request_id:
         tasks = [workload.start_task(keep_confirming(name)) for name in scenario.datasets]
         yield request_id
@@ -166,6 +165,7 @@ async def run_hub_restore_soak(directory, seed, duration_seconds, runs_per_secon
     """Restore the hub while the hospitals have random faults, and return the report."""
     async with run_restore_scenario(directory, seed, **fields) as scenario:
         groups = [GroupFaults(scenario.faults, name, seed) for name in scenario.cluster.hospitals]
+        await scenario.keep_escrow_window_small(scenario.datasets[0])
         async with _generate_load(scenario, runs_per_second):
             end_time = time.monotonic() + duration_seconds
             await asyncio.gather(
@@ -194,6 +194,8 @@ async def run_network_restore_soak(
     async with run_restore_scenario(directory, seed, **fields) as scenario:
         faults, generator = scenario.faults, random.Random(seed)
         groups = [HUB_GROUP, HUB_GROUP, *scenario.cluster.hospitals]
+        # A renewal of the budget would race the changes of _wait_until_synced.
+        await scenario.set_escrow_allowance(scenario.datasets[0], 0)
         async with _generate_load(scenario, runs_per_second):
             backups, end_time = [Backup(HUB_GROUP)], time.monotonic() + duration_seconds
             while len(backups) == 1 or time.monotonic() < end_time:

@@ -176,7 +176,9 @@ class BallotWorkload(NetworkWorkload):
         if self.runs:
             researcher, run = self._random.choice(self.runs)
             if run.compute_id() in self._checker.hub.answers:
-                await researcher.submit_run(run)
+                # A hub that has lost the run decides it again, by this call's min_contributors.
+                count = self.ballots.min_contributors.get(run.compute_id(), 1)
+                await researcher.submit_run(run, min_contributors=count)
 
     async def _change_policy(self, chosen_changes=None):
         if chosen_changes or self._simulation.draw_chance(0.1):

@@ -37,6 +37,7 @@ class LossExcuses:
         self._has_ended_record = False
         # Whether a sync has followed faults of both groups without a new LossEntry.
         self._has_undeclared_loss = self._has_new_loss_entry = False
+        self._loss_entry_hash = None
         self._record_hashes, self._request_ids_by_hash = set(), {}
 
     def observe_record(self, record_hash, record):
@@ -48,6 +49,8 @@ class LossExcuses:
             case ledger.DecisionEntry():
                 decision = decode(entry.decision.payload, DecisionDocument)
                 self._request_ids_by_hash[record_hash] = decision.request_id
+            case ledger.LossEntry():
+                self._loss_entry_hash = record_hash
             case ledger.VetoEntry():
                 self._request_ids_by_hash[record_hash] = entry.request_id
 
@@ -90,7 +93,9 @@ class LossExcuses:
 
     def observe_sync(self, model, counts, is_receipted):
         """counts are those at the start of the session."""
-        if all(self._list_new_faults(counts)) and not self._has_new_loss_entry:
+        # A rollback before the sync can have removed the new LossEntry.
+        is_declared = self._has_new_loss_entry and self._loss_entry_hash in model.record_hashes
+        if all(self._list_new_faults(counts)) and not is_declared:
             self._has_undeclared_loss = True
         self._synced_counts, self._has_new_loss_entry, self._has_ended_record = counts, False, False
         missing_hashes = self._record_hashes - model.record_hashes

@@ -87,13 +87,14 @@ class Researcher:
             await self.call_hub(hub_calls.ReturnResult(request, record))
             self._checker.results.observe_return(read, record)
 
-    async def submit_run(self, document, is_key_new=False, allows_conflict=True):
+    async def submit_run(self, document, is_key_new=False, allows_conflict=True, **options):
         """Return the status of the run once it no longer runs, or None if it is refused."""
         run_id, signed = document.compute_id(), self.credentials.sign("run", encode(document))
         await self.return_result(run_id)
         was_admitted = run_id in self._checker.hub.answers
         try:
-            await self.call_for_run(run_id, hub_calls.SubmitRun(signed, is_key_new=is_key_new))
+            call = hub_calls.SubmitRun(signed, is_key_new=is_key_new, **options)
+            await self.call_for_run(run_id, call)
         except (ConflictError, OverloadedError) as error:
             assert allows_conflict or isinstance(error, OverloadedError), error
             is_kept = was_admitted and not self._checker.losses.counts[HUB_GROUP]
