@@ -6,6 +6,7 @@ import random
 import pytest
 
 from riverbend.owner.compute.arrays.placement import Placement
+from tests.owner.test_worker_shares import NEEDS_WIDE_MARGINS
 from tests.simulation.hospital_model import (
     COMPILED_SECONDS,
     HospitalModel,
@@ -21,10 +22,10 @@ def create_contended_hospital(seed, mean_slowdown=4):
     return hospital
 
 
-def assert_bursts_complete(hospital, seed, burst_count):
+def assert_bursts_complete(hospital, seed, burst_count, patient_seconds=COMPILED_SECONDS):
     generator = random.Random(seed)
     statistics = [
-        create_unmeasured_statistic(generator.uniform(0.2, 1) * COMPILED_SECONDS) for _ in range(40)
+        create_unmeasured_statistic(generator.uniform(0.2, 1) * patient_seconds) for _ in range(40)
     ]
     for _ in range(burst_count):
         works = []
@@ -45,6 +46,11 @@ def test_every_run_of_repeated_bursts_completes_on_contended_cores(seed):
 def test_burst_completes_on_starved_cores_that_could_scan_its_rows_in_time():
     # Without padding, the three workers would need about 24 s.
     assert_bursts_complete(create_contended_hospital(0, mean_slowdown=12), 0, 1)
+
+
+@NEEDS_WIDE_MARGINS
+def test_bursts_of_interpreted_plans_complete_on_contended_cores():
+    assert_bursts_complete(create_contended_hospital(0), 0, 4, patient_seconds=1e-3)
 
 
 def test_every_run_of_twelve_bursts_completes_on_contended_cores():
@@ -86,7 +92,14 @@ def test_a_pause_during_a_split_scan_leaves_later_runs_in_time():
         assert pause_factor > 1 or hospital.get_wait(work) < 8
 
 
-@pytest.mark.parametrize("patient_seconds", [COMPILED_SECONDS, 3 * COMPILED_SECONDS])
+@pytest.mark.parametrize(
+    "patient_seconds",
+    [
+        COMPILED_SECONDS,
+        3 * COMPILED_SECONDS,
+        *(pytest.param(seconds, marks=NEEDS_WIDE_MARGINS) for seconds in (1e-3, 3e-3)),
+    ],
+)
 def test_the_margin_of_one_statistic_stops_growing_in_contended_bursts(patient_seconds):
     hospital, generator = HospitalModel(0), random.Random(0)
     hospital.draw_slowdown = lambda: 1 + generator.expovariate(1)

@@ -8,6 +8,7 @@ import pytest
 from riverbend.owner.compute.deadlines import compute_deadline_seconds
 from riverbend.owner.compute.rounds.quotes import estimate_delay_seconds
 from tests.owner.test_scheduler import list_count_waits
+from tests.owner.test_worker_shares import NEEDS_WIDE_MARGINS
 from tests.simulation.hospital_model import (
     COMPILED_SECONDS,
     HospitalModel,
@@ -84,8 +85,11 @@ def count_late_runs(hospital, statistic, seconds, run_count):
     return sum(hospital.get_wait(work) >= 30 for work in works)
 
 
-def test_daily_bursts_on_a_correct_estimate_stay_in_time():
-    hospital, statistic = HospitalModel(), create_unmeasured_statistic(COMPILED_SECONDS)
+@pytest.mark.parametrize(
+    "patient_seconds", [COMPILED_SECONDS, pytest.param(0.0004, marks=NEEDS_WIDE_MARGINS)]
+)
+def test_daily_bursts_on_a_correct_estimate_stay_in_time(patient_seconds):
+    hospital, statistic = HospitalModel(), create_unmeasured_statistic(patient_seconds)
     for _ in range(5):
         measure_wait(hospital, statistic, 0.3)
     for _ in range(20):

@@ -8,7 +8,7 @@ from tests.simulation.simulated_time import run_in_simulated_time
 
 def test_workers_count_as_active_for_a_time_that_is_independent_of_the_scan():
     async def sample_activity(scan_seconds):
-        node, samples = Node("padded", scan_seconds), []
+        node, samples = Node(scan_seconds), []
         for index in range(20_000):
             if index == 1:
                 node.start_run()

@@ -5,6 +5,7 @@ import random
 
 import pytest
 
+from tests.owner.test_worker_shares import NEEDS_WIDE_MARGINS
 from tests.simulation.hospital_model import (
     COMPILED_SECONDS,
     HospitalModel,
@@ -119,10 +120,13 @@ def test_burst_is_fast_after_a_minute_in_which_every_replica_was_overloaded():
     assert measure_burst(hospital, statistics) < 8
 
 
-def test_bursts_of_new_statistics_do_not_slow_later_bursts():
+@pytest.mark.parametrize(
+    "patient_seconds", [COMPILED_SECONDS, pytest.param(0.00022, marks=NEEDS_WIDE_MARGINS)]
+)
+def test_bursts_of_new_statistics_do_not_slow_later_bursts(patient_seconds):
     hospital = HospitalModel(0, 4)
     waits = [
-        measure_burst(hospital, [create_unmeasured_statistic(COMPILED_SECONDS) for _ in range(20)])
+        measure_burst(hospital, [create_unmeasured_statistic(patient_seconds) for _ in range(20)])
         for _ in range(13)
     ]
     assert min(waits[-3:]) < 1.25 * max(waits[:2])

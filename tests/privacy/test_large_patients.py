@@ -104,7 +104,7 @@ def test_scan_that_outlasts_its_padding_on_starved_cores_is_a_noised_overrun():
 @pytest.mark.parametrize("field", ["slowdown", "replica_slowdown"])
 def test_starved_cores_hide_a_patient_whose_slowed_time_is_covered(field, strategy):
     case = PAIR_CASE._replace(patient_seconds=PAIR_CASE.patient_seconds / 10, **{field: 10})
-    assert compute_accuracy(list_log_ratios(case, strategy, 8)) < 0.61
+    assert compute_accuracy(list_log_ratios(case, strategy, 40)) < 0.61
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="her time is 10 times the estimate")
@@ -128,7 +128,7 @@ def test_a_scan_that_waits_past_its_padding_hides_its_duration():
 
 
 def test_forty_statistics_do_not_reveal_a_covered_patient():
-    assert compute_accuracy(list_log_ratios(PAIR_CASE, "tuned", 4, statistic_count=40)) < 0.61
+    assert compute_accuracy(list_log_ratios(PAIR_CASE, "tuned", 20, statistic_count=40)) < 0.61
 
 
 def test_estimate_covers_the_measured_time_of_a_deviation_over_pairs():
