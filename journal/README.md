@@ -10,6 +10,8 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [What one patient's time includes](patient-time.md)
 - [Regression in noised rounds](model-fits.md)
 - [Declared life tables and rates](declared-analyses.md)
+- [Strata by hospital and delayed entry in a Cox model](strata-and-entry.md)
+- [Cells within their noise count together toward extremes and distinct counts](rare-values.md)
 - [Adjusted comparisons and heterogeneity](comparisons.md)
 - [Intervals in Table 1, and stopping a hopeless fit](table-one-and-early-stops.md)
 - [An independent measurement of the intervals' coverage](model-coverage.md)
@@ -145,6 +147,8 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [An import on every core](import-speed.md)
 - [Import and the snapshot writer](import.md)
 - [Code lists and cohorts](cohorts.md)
+- [The price of a study, and the example](example-study.md)
+- [A client without Linux or a compiler](portable-client.md)
 - [Patients who opt out](opt-outs.md)
 - [Storing a dataset of several tables](several-tables-storage.md)
 - [Synthetic data](synthetic-data.md)
@@ -195,6 +199,8 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Histories under Burst](histories-under-burst.md)
 - [Histories under Mixed](histories-under-mixed.md)
 - [Independent checks](independent-checks.md)
+- [The changed tests of charges and of the simulator](independent-check-of-charge-tests.md)
+- [Leads from recorded histories under faults](leads-from-histories-of-reservations.md)
 - [Testing the manuals](manual-tests.md)
 - [Simulating the whole network](network-simulation.md)
 - [Review of answers, from the imported file to the export](review-of-answers.md)
@@ -206,6 +212,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 
 - [Where the time goes in release 0.5](time-table-0.5.md)
 - [Where the time goes on separate machines, early in 0.6](time-table-0.6.md)
+- [Where the time goes on separate machines, with compiled scans and rounds](time-table-0.6-compiled.md)
 - [The baselines, and how the benchmarks measure](baseline.md)
 - [The traffic of Burst](burst-workload.md)
 - [Comparing with 0.1 on separate machines](comparison-on-separate-machines.md)
