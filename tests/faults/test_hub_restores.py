@@ -427,3 +427,22 @@ def test_a_removal_and_a_certificate_revocation_survive(network):
                 wait_until(lambda: not researcher.list_datasets())
         finally:
             admin.set_hospital_removed(B, is_removed=False)
+
+
+def test_a_lost_run_is_submitted_again_with_its_min_contributors(network):
+    cluster, request_id = network.cluster, network.integrate_request()
+    backup_paths, names = network.back_up_hub(), [*map(cluster.get_node_names, (A, B))]
+    cluster.stop(*names[0], *names[1])
+    run = network.rika.submit_run(request_id, deadline_seconds=3600)
+    network.restore_hub(backup_paths)
+    for name in (*names[0], *names[1]):
+        cluster.start(name)
+    for name in (A, B):
+        network.wait_until_synced(name)
+    network.owners[B].set_policy(f"{B}/visits", request_cap=0)
+    try:
+        with pytest.raises(ConflictError, match=f"{B}.*request_cap"):
+            network.rika.resume_run(run.id)
+    finally:
+        network.wait_until_synced(B)
+    assert network.owners[A].list_debits(f"{A}/visits", request_id=request_id) == []

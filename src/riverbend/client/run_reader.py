@@ -92,8 +92,8 @@ class RunReader(BaseClient):
     combiner = Combiner()
 
     @functools.cached_property
-    def _own_runs(self) -> dict[str, Signed]:
-        """The documents of the newest of _own_run_ids, by id."""
+    def _own_runs(self) -> dict[str, hub_calls.SubmitRun]:
+        """The submissions of the newest of _own_run_ids, by id."""
         return {}
 
     @functools.cached_property
@@ -198,10 +198,11 @@ class RunReader(BaseClient):
             if run_id not in self._own_runs:
                 raise
             submission = hub_calls.SubmitRun(
-                self._own_runs[run_id],
+                self._own_runs[run_id].run,
                 omits_partials=True,
                 was_admitted=True,
                 loss_digest=self._store.load_admission(run_id) or b"",
+                min_contributors=self._own_runs[run_id].min_contributors,
             )
             status = await self._submitter.send_submission(submission)
         return await self._show_run(run_id, status)
@@ -318,8 +319,8 @@ class RunReader(BaseClient):
     ) -> tuple[RunStatus, float]:
         """Return a status with its partials, and the duration of the calls that gave those."""
         started_at, streams_partials = time.monotonic(), False
-        if signed := self._own_runs.get(run_id):
-            run = decode(signed.payload, RunDocument)
+        if submission := self._own_runs.get(run_id):
+            run = decode(submission.run.payload, RunDocument)
             if cached := self._requests.find_value(run.request_id):
                 self._prepare_result(run_id, request := cached[1].request)
                 streams_partials = generation is None and has_large_result(run, request)
@@ -386,7 +387,7 @@ class RunReader(BaseClient):
     async def _build_result(self, run_id: str, status: RunStatus) -> Result:
         run, verifier = read_run(run_id, status), self.credentials.verifier
         signed_part = extract_signed_part(status.run)
-        is_own_run = signed_part == self._own_runs.get(run_id)
+        is_own_run = run_id in self._own_runs and signed_part == self._own_runs[run_id].run
         if run.state in FINAL_RUN_STATES:
             self._own_runs.pop(run_id, None)
             self._own_run_ids.discard(run_id)

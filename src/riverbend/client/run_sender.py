@@ -52,7 +52,7 @@ class RunSender(RunReader):
         if len(self._own_runs) >= _MAX_OWN_RUN_COUNT:
             del self._own_runs[next(iter(self._own_runs))]
         self._own_run_ids.add(run_id)
-        self._own_runs[run_id] = signed
+        self._own_runs[run_id] = call
         return status
 
     async def _is_run_admitted(self, run: RunDocument) -> bool:
