@@ -101,3 +101,16 @@ A test that adds up the executed instructions found the first two. An independen
 4. **Text functions of large domains,** mostly casts of numbers to text. They are 8% of generated statistics and no example, and keep the interpreter alive.
    A kernel could record their arguments and run again after DuckDB has evaluated them. But one patient could then cause a block's repetition, for an estimated p of 50 ms or more, so that was not built.
    DuckDB alone took 0.25 to 0.42 s on a million rows for three such plans, against the interpreter's 0.08 to 0.13 s. It would need its own p for plans whose row limits were chosen for the kernels.
+
+## First runs on a saturated machine
+
+A first run now plans, compiles and derives tiles, and takes about 0.45 s on tiny data. Workers had a niceness of 15, which gives one 3.5% of the weight of another program.
+So a fault test's first run missed its deadline of 6 s at both hospitals. These are eight clusters at once, beside 48 busy loops on 32 cores, in one trial each.
+
+| | First run, s | Second run, s |
+|---|---|---|
+| Release 0.5 | 0.8, and 4.1 to 5.6 | 0.1 to 0.4 |
+| Niceness 15 | 5.9 to 16.5 | 0.2 to 0.8 |
+| **Niceness 8** | 2.4 to 3.7 | 0.1 to 0.2 |
+
+A replica still has six times a worker's weight. [The table at full size](time-table-0.6-compiled.md) precedes this change.

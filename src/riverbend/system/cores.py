@@ -10,7 +10,8 @@ from pathlib import Path
 
 from riverbend.system.control_groups import read_cpu_quota
 
-_NICENESS = 15
+# At 15, a first run on a saturated machine took 6 to 17 s (journal/compiled-default.md).
+_NICENESS = 8
 _TIME_SLICE_NANOSECONDS = 100_000_000
 # The C library has a wrapper for sched_setattr only from glibc 2.41.
 _SCHED_SETATTR_NUMBERS = {"x86_64": 314, "aarch64": 274}
