@@ -37,11 +37,12 @@ class LossExcuses:
         self._has_ended_record = False
         # Whether a sync has followed faults of both groups without a new LossEntry.
         self._has_undeclared_loss = self._has_new_loss_entry = False
-        self._loss_entry_hash = None
+        self._last_hash = self._loss_entry_hash = None
         self._record_hashes, self._request_ids_by_hash = set(), {}
 
     def observe_record(self, record_hash, record):
         self._record_hashes.add(record_hash)
+        self._last_hash = record_hash
         self._has_ended_record |= record_hash in self._ended_hashes
         if record.starts_chain():
             self._origins.add(record_hash)
@@ -49,8 +50,6 @@ class LossExcuses:
             case ledger.DecisionEntry():
                 decision = decode(entry.decision.payload, DecisionDocument)
                 self._request_ids_by_hash[record_hash] = decision.request_id
-            case ledger.LossEntry():
-                self._loss_entry_hash = record_hash
             case ledger.VetoEntry():
                 self._request_ids_by_hash[record_hash] = entry.request_id
 
@@ -68,7 +67,7 @@ class LossExcuses:
     def check_loss_entry(self, entry, counts, known_origins):
         """known_origins are those that the ledger had, or had named, before entry."""
         has_own_fault, has_hub_fault, has_loss = self._list_new_faults(counts)
-        self._has_new_loss_entry = True
+        self._has_new_loss_entry, self._loss_entry_hash = True, self._last_hash
         if has_own_fault and has_hub_fault and has_loss:
             return
         # Another hospital can return the evidence of an earlier double loss at any time, but once.
