@@ -99,3 +99,13 @@ Each is one traced start on other machines of the same sizes, so only large diff
 2. **Half of the workers' time is not scans.** A round waits for its last worker, and 13 to 40 ms pass between two rounds. Rounds of 0.3 s also set the least wait of a run in a backlog.
 3. **The path outside the workers takes 0.30 s in a burst,** and 0.20 s alone. That is the whole target. An admission takes the hub 21 ms at the peak and 8 ms otherwise, and a typical run then waits 32 ms for the window and 46 ms for its receipt.
 4. **Admission in Tenfold.** The slowest runs wait up to 3 s for it. Refusals ended in the one trial here, but its largest hospital needed 16 s of the 22.5 s that admission allows.
+
+## One machine
+
+**On one machine of 32 cores, 0.6 is worse than 0.5.** In three alternations on an idle machine without AVX-512, 0.5 finished two bursts in 77 to 108 s, with a p99 of 7.9 to 14.1 s. Commit 63dba316 passed a timeout of 240 s each time, with no figure.
+
+One further start, on a machine with AVX-512, had not begun its first burst 150 s after its nodes had started. All 120 nodes derive tiles and compile at once, and the load average passed 180.
+43 compilations passed their timeout of 6 s. Each pauses its worker's compiler for 10 minutes, so 1,674 further compilations were not tried, and those plans need the interpreter's arrays beside the tiles. The nodes had 106 GB in use.
+Ten templates missed the 5 s for a fork, and 25 nodes withdrew an intact snapshot as damaged. The likely cause is that a failed load counts any `OSError` as damage, also one of the process that derives tiles. That is not confirmed.
+
+The timeouts count elapsed time, where they should count CPU time. None of this is repaired. Separate machines did not show it, and no start at full size on one machine had been tried since the defaults changed.
