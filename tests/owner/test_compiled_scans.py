@@ -1,11 +1,11 @@
 """A running hospital with compiled_scans, whose compiler works, crashes, hangs or is missing."""
 
-import subprocess
 from types import SimpleNamespace
 from unittest import mock
 
 import pytest
 
+from riverbend.engine.compiled import object_files
 from riverbend.owner.compute.compiled_plans import CompiledPlans
 from riverbend.owner.compute.tasks import PlanLimits
 from riverbend.query.compiler import compile_statistic
@@ -82,7 +82,7 @@ def test_the_interpreter_answers_without_the_compiler(fault, create_cluster, tmp
     assert set(calls) == {"compilation", "interpreted"}
 
 
-def test_a_hanging_compiler_blocks_a_worker_once_and_stored_code_still_loads(tmp_path):
+def test_a_hanging_compiler_gets_less_time_until_a_plan_compiles(tmp_path):
     def find_plan(plans, age):
         statistic = make_statistic(f"SELECT count(*) FROM visits WHERE age > {age}")
         plan = compile_statistic(statistic, snapshot.schema)
@@ -93,9 +93,13 @@ def test_a_hanging_compiler_blocks_a_worker_once_and_stored_code_still_loads(tmp
     with mock.patch("riverbend.owner.compute.compiled_plans.COMPILER_TIMEOUT_SECONDS", 60):
         assert find_plan(CompiledPlans(snapshot, tmp_path / "objects"), 10)
     plans = CompiledPlans(snapshot, tmp_path / "objects")
-    with mock.patch("subprocess.run", side_effect=subprocess.TimeoutExpired("llvm", 6)) as run:
+    error = object_files.CompilerTimeoutError()
+    with mock.patch.object(object_files, "compile_in_child", side_effect=error) as compiler:
         assert [bool(find_plan(plans, age)) for age in (20, 30, 10, 40)] == [0, 0, 1, 0]
-    assert run.call_count == 1
+    assert [call.args[2] for call in compiler.call_args_list] == [6, 1, 6]
+    # One slow plan does not keep the next one from being compiled.
+    with mock.patch("riverbend.owner.compute.compiled_plans.COMPILER_TIMEOUT_SECONDS", 60):
+        assert find_plan(plans, 50)
 
 
 FEW_GROUPS_SQL = """WITH codes AS (SELECT DISTINCT patient_id, left(diagnosis_code, 3) AS code

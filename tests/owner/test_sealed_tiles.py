@@ -1,6 +1,10 @@
 """A node derives tiles from verified arrays, and a worker reads them from sealed chunks."""
 
 import asyncio
+import contextlib
+import errno
+import fcntl
+import itertools
 import os
 import socket
 
@@ -109,6 +113,23 @@ def test_a_lost_process_fails_the_load_without_withdrawing_the_snapshot(tmp_path
     with pytest.raises(UnavailableError, match="cannot load"):
         asyncio.run(replica.load_part(arrays, AGE_TILES, 0, 4))
     assert (damaged_ids, arrays.nominal_bytes) == ([], 0)
+
+
+@pytest.mark.usefixtures("skip_padding")
+@pytest.mark.parametrize("busy_count", [2, 10**6])
+def test_a_page_that_the_kernel_holds_is_no_damage(busy_count, tmp_path, monkeypatch):
+    def call_fcntl(descriptor, command, *arguments, function=fcntl.fcntl):
+        if command == fcntl.F_ADD_SEALS and next(attempts) < busy_count:
+            raise OSError(errno.EBUSY, "busy")
+        return function(descriptor, command, *arguments)
+
+    replica, damaged_ids, attempts = Replica(tmp_path), [], itertools.count()
+    arrays = replica.create_cache(2**40)
+    arrays.on_damage = damaged_ids.append
+    monkeypatch.setattr(fcntl, "fcntl", call_fcntl)
+    with pytest.raises(UnavailableError) if busy_count > 2 else contextlib.nullcontext():
+        asyncio.run(replica.load_part(arrays, AGE_TILES, 0, 4))
+    assert not damaged_ids
 
 
 def test_padding_of_a_load_follows_from_its_groups_and_size_class(

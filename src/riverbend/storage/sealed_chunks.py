@@ -18,8 +18,12 @@ from riverbend.system.memory_limits import may_swap
 
 _logger = logging.getLogger(__name__)
 # A load that fails with one of these casts no doubt on the snapshot's files.
-EXHAUSTION_ERRORS = (errno.ENOMEM, errno.ENOSPC, errno.EFBIG, errno.EMFILE, errno.ENFILE)
+EXHAUSTION_ERRORS = frozenset(
+    (errno.ENOMEM, errno.ENOSPC, errno.EFBIG, errno.EMFILE, errno.ENFILE, errno.EBUSY)
+)
 _SEALS = fcntl.F_SEAL_WRITE | fcntl.F_SEAL_GROW | fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_SEAL
+# Linux gives up with EBUSY after 0.15 s if it holds a page meanwhile, as it does for compaction.
+_MAX_SEAL_ATTEMPTS = 100
 # Python has no name for it.
 _MAP_LOCKED = 0x2000
 # The descriptors and mappings of the chunks that nothing refers to any more.
@@ -59,8 +63,14 @@ class SealedChunk:
 
     def seal(self, ranges: Sequence[CheckedRange]) -> None:
         """Forbid any further change, and verify that the memory is the concatenation of ranges."""
-        if fcntl.fcntl(self.descriptor, fcntl.F_GET_SEALS) & _SEALS != _SEALS:
-            fcntl.fcntl(self.descriptor, fcntl.F_ADD_SEALS, _SEALS)
+        attempt_count = 0
+        while fcntl.fcntl(self.descriptor, fcntl.F_GET_SEALS) & _SEALS != _SEALS:
+            try:
+                attempt_count += 1
+                fcntl.fcntl(self.descriptor, fcntl.F_ADD_SEALS, _SEALS)
+            except OSError as error:
+                if error.errno != errno.EBUSY or attempt_count == _MAX_SEAL_ATTEMPTS:
+                    raise
         self.ranges, self.size = ranges, os.fstat(self.descriptor).st_size
         if may_swap():
             try:

@@ -6,6 +6,7 @@ import os
 import platform
 import struct
 import sys
+import time
 from pathlib import Path
 
 from riverbend.system.control_groups import read_cpu_quota
@@ -24,6 +25,35 @@ def count_cores(root: Path = Path("/")) -> int:
     # macOS has no CPU affinity.
     count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count()
     return max(int(min(count or 1, read_cpu_quota(root))), 1)
+
+
+class ProcessTimeout:
+    """A timeout for another process, which stops while that process waits for a core.
+
+    So it tells a process that hangs or computes for too long from a saturated machine. Linux adds a
+    wait to its total only at the wait's end, so a runnable process is judged by its CPU time.
+    """
+
+    def __init__(self, process_id: int, timeout_seconds: float) -> None:
+        self._directory, self._timeout_seconds = Path(f"/proc/{process_id}"), timeout_seconds
+        self._start_time, self._start_usage = time.monotonic(), self._read_usage()
+
+    def _read_usage(self) -> tuple[bool, float, float]:
+        """Return whether the process is runnable, its CPU seconds and its seconds in run queues."""
+        try:
+            state = (self._directory / "stat").read_text().rpartition(")")[2].split()[0]
+            cpu_ns, queue_ns, _ = map(int, (self._directory / "schedstat").read_text().split())
+        except OSError:
+            return False, 0, 0
+        return state == "R", cpu_ns / 1e9, queue_ns / 1e9
+
+    def has_expired(self) -> bool:
+        """Tell whether the process has computed or been blocked for the timeout."""
+        is_runnable, cpu_seconds, queue_seconds = self._read_usage()
+        if is_runnable:
+            return cpu_seconds - self._start_usage[1] >= self._timeout_seconds
+        queue_seconds = max(queue_seconds - self._start_usage[2], 0)
+        return time.monotonic() - self._start_time - queue_seconds >= self._timeout_seconds
 
 
 def lower_priority() -> None:

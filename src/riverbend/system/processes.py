@@ -15,6 +15,8 @@ import subprocess
 import sys
 from collections.abc import Sequence
 
+from riverbend.system.cores import ProcessTimeout
+
 _logger = logging.getLogger(__name__)
 # Children are single-threaded: parallelism comes from their number.
 _CHILD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
@@ -61,11 +63,23 @@ class ForkServer:
                 descriptors = [stream.fileno() for stream in (child_end, *shared)]
                 socket.send_fds(self._control, [b"f"], descriptors)
             parent_end.setblocking(False)
-            async with asyncio.timeout(self._timeout_seconds):
-                reply = await asyncio.get_running_loop().sock_recv(parent_end, _PROCESS_ID.size)
-            (process_id,) = _PROCESS_ID.unpack(reply)
+            (process_id,) = _PROCESS_ID.unpack(await self._receive_reply(parent_end))
             self._timeout_seconds = _FORK_TIMEOUT_SECONDS
             return process_id, parent_end.dup()
+
+    async def _receive_reply(self, stream: socket.socket) -> bytes:
+        timeout = ProcessTimeout(self._process.pid, self._timeout_seconds)
+        reply = asyncio.ensure_future(
+            asyncio.get_running_loop().sock_recv(stream, _PROCESS_ID.size)
+        )
+        try:
+            while not (await asyncio.wait([reply], timeout=self._timeout_seconds))[0]:
+                if timeout.has_expired():
+                    raise TimeoutError
+            return reply.result()
+        finally:
+            reply.cancel()
+            await asyncio.wait([reply])
 
     def get_process_id(self) -> int:
         """Return the id of the template process."""

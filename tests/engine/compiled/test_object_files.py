@@ -78,6 +78,7 @@ def test_an_unusable_directory_only_costs_a_compilation(snapshot, tmp_path):
         ("import os; os.kill(os.getpid(), 9)", 60, "status -9"),
         ("print('half of an object'); raise SystemExit('LLVM ERROR')", 60, "status 1: LLVM ERROR"),
         ("import time; time.sleep(600)", 0.2, "took over"),
+        ("while True: pass", 0.2, "took over"),
     ],
 )
 def test_a_failed_compiler_raises_and_stores_nothing(
@@ -88,6 +89,23 @@ def test_a_failed_compiler_raises_and_stores_nothing(
         plan = compile_sql(SQL.format(40))
         compile_plan(plan, {}, snapshot, tmp_path, timeout_seconds=timeout_seconds)
     assert_compiled_values(40, snapshot, tmp_path)
+
+
+def test_a_wait_for_a_core_is_no_timeout(monkeypatch):
+    """The child shares one core with a busy process that has 68 times its weight."""
+    code = """if True:
+        import os, time
+        os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
+        end_time = time.monotonic() + 3
+        if not os.fork():
+            os.closerange(0, 3)
+        else:
+            os.nice(19)
+            print("object", flush=True)
+        while time.monotonic() < end_time:
+            pass"""
+    monkeypatch.setattr(object_files, "COMPILER_COMMAND", (sys.executable, "-S", "-c", code))
+    assert object_files.compile_in_child("", "portable", 2) == b"object\n"
 
 
 def test_the_ir_has_no_text_and_depends_on_no_row(snapshot, tmp_path):

@@ -8,6 +8,7 @@ import contextlib
 import fcntl
 import hashlib
 import hmac
+import os
 import subprocess
 import sys
 import time
@@ -16,13 +17,14 @@ from pathlib import Path
 from typing import BinaryIO
 
 from riverbend.engine.compiled import toolchain
+from riverbend.system.cores import ProcessTimeout
 
 COMPILER_COMMAND = (sys.executable, "-P", toolchain.__file__)
 DEFAULT_TIMEOUT_SECONDS = 20.0
 _MAX_COMPILER_BYTES = 2 << 30
 # A file replaces any other whose key has the same remainder, which bounds the directory's size.
 _MAX_FILE_COUNT, _MAX_OBJECT_BYTES = 4096, 1 << 20
-_DIGEST_BYTES, _LOCK_POLL_SECONDS = 32, 0.01
+_DIGEST_BYTES, _LOCK_POLL_SECONDS, _TIMEOUT_POLL_SECONDS = 32, 0.01, 0.1
 _TOOLCHAIN_DIGEST = hashlib.sha256(Path(toolchain.__file__).read_bytes()).hexdigest()
 
 
@@ -31,32 +33,41 @@ class CompilerError(Exception):
 
 
 class CompilerTimeoutError(CompilerError):
-    """The child process, or that of another caller with the same IR, has used up the timeout."""
+    """The child process has computed or been blocked for the whole timeout."""
 
 
 def compile_in_child(source: str, instruction_set: str, timeout_seconds: float) -> bytes:
-    """Return the object code of source, or raise CompilerError."""
-    if timeout_seconds <= 0:
-        raise CompilerTimeoutError("no time is left to start the compiler")
+    """Return the object code of source, or raise CompilerError.
+
+    The child's waits for a core do not count towards timeout_seconds.
+    """
     # The limit on CPU time also ends a child whose parent has been killed.
     limits = str(int(timeout_seconds) + 1), str(_MAX_COMPILER_BYTES)
-    command = [*COMPILER_COMMAND, instruction_set, *limits]
+    command, pipe = [*COMPILER_COMMAND, instruction_set, *limits], subprocess.PIPE
     try:
-        result = subprocess.run(
-            command,
-            input=source.encode(),
-            capture_output=True,
-            timeout=timeout_seconds,
-            check=False,
-        )
-    except subprocess.TimeoutExpired:
-        raise CompilerTimeoutError(f"the compiler took over {timeout_seconds:.3g} s") from None
+        # After a timeout, communicate would not write the rest of its input to a pipe.
+        with open(os.memfd_create("riverbend-ir"), "w+b", 0) as file:
+            os.pwrite(file.fileno(), source.encode(), 0)
+            process = subprocess.Popen(command, stdin=file, stdout=pipe, stderr=pipe)
     except OSError as error:
         raise CompilerError(f"the compiler did not start: {error}") from None
-    if result.returncode or not result.stdout:
-        message = result.stderr.decode(errors="replace").strip()[-300:]
-        raise CompilerError(f"the compiler exited with status {result.returncode}: {message}")
-    return result.stdout
+    with process:
+        try:
+            object_code, errors = _read_output(process, timeout_seconds)
+        finally:
+            process.kill()
+    if process.returncode or not object_code:
+        message = errors.decode(errors="replace").strip()[-300:]
+        raise CompilerError(f"the compiler exited with status {process.returncode}: {message}")
+    return object_code
+
+
+def _read_output(process: "subprocess.Popen[bytes]", timeout_seconds: float) -> tuple[bytes, bytes]:
+    timeout = ProcessTimeout(process.pid, timeout_seconds)
+    while not timeout.has_expired():
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            return process.communicate(timeout=_TIMEOUT_POLL_SECONDS)
+    raise CompilerTimeoutError(f"the compiler took over {timeout_seconds:.3g} s")
 
 
 @contextlib.contextmanager
@@ -87,7 +98,7 @@ def load_object_code(
         digest, stored_code = file.read(_DIGEST_BYTES), file.read(_MAX_OBJECT_BYTES)
         if digest == hmac.digest(key, stored_code, "sha256"):
             return stored_code
-        object_code = compile_in_child(source, instruction_set, deadline - time.monotonic())
+        object_code = compile_in_child(source, instruction_set, timeout_seconds)
         if len(object_code) <= _MAX_OBJECT_BYTES:
             file.truncate(0)
             file.write(hmac.digest(key, object_code, "sha256") + object_code)

@@ -1,8 +1,6 @@
 """The statistics that a worker has compiled, by code and snapshot. See docs/engine.md."""
 
 import logging
-import math
-import time
 from pathlib import Path
 from typing import NamedTuple
 
@@ -23,9 +21,9 @@ from riverbend.system.caches import LruCache
 _logger = logging.getLogger(__name__)
 # A node kills a worker that is silent for 10 s or more.
 COMPILER_TIMEOUT_SECONDS = 6.0
-# After a timeout, a worker only loads stored object code for this long. Otherwise a compiler that
-# always hangs would block it once for each statistic.
-_PAUSE_SECONDS = 600.0
+# After a timeout, a worker allows this share of it until it has a compiled plan again. That
+# suffices for an ordinary plan, and a compiler that always hangs blocks it less for each statistic.
+_SHORT_TIMEOUT_SHARE = 1 / 6
 # A plan is interpreted if compiling it would multiply its padding by this, to over this time.
 _MAX_PADDING_RATIO, _ACCEPTED_PADDING_SECONDS = 1.5, 0.5
 
@@ -52,7 +50,7 @@ class CompiledPlans:
     def __init__(self, snapshot: Snapshot, directory: Path) -> None:
         self._snapshot, self._directory = snapshot, directory
         self._plans = LruCache[bytes, tuple[CompiledPlan | None]](MAX_PLAN_COUNT)
-        self._pause_end_time = -math.inf
+        self._timeout_share = 1.0
 
     def find_plan(self, encoded_code: bytes, statistic: PlannedStatistic) -> CompiledPlan | None:
         """Return the compiled form of a statistic, or None if the interpreter has to execute it."""
@@ -61,19 +59,19 @@ class CompiledPlans:
 
     def _compile(self, statistic: PlannedStatistic) -> CompiledPlan | None:
         snapshot, domains = self._snapshot, statistic.code.statistic.parameters
-        is_paused = time.monotonic() < self._pause_end_time
-        timeout_seconds = 0 if is_paused else COMPILER_TIMEOUT_SECONDS
+        timeout_seconds = self._timeout_share * COMPILER_TIMEOUT_SECONDS
         try:
             compiled = compile_plan(
                 statistic.plan, domains, snapshot, self._directory, None, timeout_seconds
             )
+            self._timeout_share = 1.0
             parameters = decode_parameters(domains, get_first_parameters(domains))
             segment_seconds = compiled.estimate_segment_seconds(parameters)
         except UnsupportedPlanError:
             return None
         except Exception as error:
-            if isinstance(error, CompilerTimeoutError) and not is_paused:
-                self._pause_end_time = time.monotonic() + _PAUSE_SECONDS
+            if isinstance(error, CompilerTimeoutError):
+                self._timeout_share = _SHORT_TIMEOUT_SHARE
             # The compiler reads no row and no text, so its messages depend on no patient.
             _logger.error("a plan could not be compiled", extra={"error": repr(error)[:500]})
             return None

@@ -7,6 +7,7 @@ particular a running job pins nothing, since its end would show its unpadded tim
 import asyncio
 import collections
 import itertools
+import logging
 import math
 import resource
 import socket
@@ -41,6 +42,7 @@ from riverbend.system.errors import InvalidRequestError, RiverbendError, Unavail
 from riverbend.system.futures import call_in_daemon_thread, complete_future
 from riverbend.system.memory_limits import read_memory_bytes
 
+_logger = logging.getLogger(__name__)
 # A load from the page cache takes about half of its padded duration.
 _LOAD_SECONDS, LOAD_SECONDS_PER_BYTE = 0.02, 1.2e-9
 # Deriving tiles adds the time of loading this multiple of their nominal size, and of these sizes
@@ -459,6 +461,8 @@ class ArrayCache:
             complete_future(load, chunk)
 
     def _report_failure(self, snapshot_id: str, cause: Exception) -> RiverbendError:
+        number = getattr(cause, "errno", None)
+        _logger.error("a load failed", extra={"cause": type(cause).__name__, "errno": number})
         is_read_error = isinstance(cause, OSError) and cause.errno not in EXHAUSTION_ERRORS
         if is_read_error or isinstance(cause, SnapshotError):
             self.on_damage(snapshot_id)
