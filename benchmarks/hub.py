@@ -54,6 +54,7 @@ def _build_parser() -> argparse.ArgumentParser:
     parser.add_argument("--bursts", type=options.parse_count, default=3)
     parser.add_argument("--runs", type=options.parse_count, help="runs per burst")
     parser.add_argument("--window", type=float, help="seconds over which they arrive")
+    parser.add_argument("--all-hospitals-share", type=float, help="share of runs that read all")
     parser.add_argument("--round-trip", type=float, default=0.03, help="seconds, for owners")
     parser.add_argument("--owner-rate", type=float, default=math.inf, help="runs per second")
     parser.add_argument("--new-connections", action="store_true", help="one for each run")

@@ -273,6 +273,9 @@ async def submit_runs(
         for name in {run.researcher for run in runs}
     }
     credentials = {name: Credentials(profile) for name, profile in profiles.items()}
+    for item in credentials.values():
+        # Real clients create theirs on their own machines, while their sockets connect.
+        assert item.tls_context
 
     def create_client(name: str) -> GroupClient:
         return GroupClient(profiles[name].hub_addresses, credentials[name], HUB_GROUP)
