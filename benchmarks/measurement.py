@@ -24,7 +24,7 @@ from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.protocol.documents import get_owner
 from riverbend.system.errors import UnavailableError
 
-_START_DELAY_SECONDS = 0.1
+_START_DELAY_SECONDS, _MAX_LATE_SECONDS = 0.1, 1.0
 _MAX_PRINTED_PROBLEMS = 8
 
 
@@ -81,21 +81,24 @@ def measure_burst(
     outage_hospital: str | None = None,
     barrier: ShardBarrier | None = None,
     run_other_traffic: Callable[[float], None] | None = None,
+    lead_seconds: float = 0,
 ) -> BurstRecord:
-    """Renew the budgets, submit the runs on schedule, and reconcile the ledgers."""
+    """Renew the budgets, submit the runs on schedule, and reconcile the ledgers.
+
+    Without start_time, the burst starts lead_seconds after every machine is ready.
+    """
     shard = barrier.shard if barrier else ALL_RESEARCHERS
     marks = asyncio.run(renew_budgets(cluster, runs))
     generator.prepare_runs([run for run in runs if shard.has_researcher(run.researcher)])
     fault = fault_plan and Fault(cluster, fault_plan, find_busiest_hospital(runs))
     before = sample_processes(cluster)
     with record_machine(cluster) if is_traced(cluster) else contextlib.nullcontext():
-        ready_at = barrier.wait_for_shards() if barrier else time.time()
-        if start_time and start_time < ready_at:
-            raise TimeoutError(
-                f"the burst was ready {ready_at - start_time:.1f} s after --start-at"
-            )
-        lead_seconds = max(-fault_plan.offset_seconds, 0) if fault_plan else 0
-        start_time = start_time or ready_at + lead_seconds + _START_DELAY_SECONDS
+        lead_seconds += _START_DELAY_SECONDS + (max(-fault.plan.offset_seconds, 0) if fault else 0)
+        if barrier:
+            start_time = barrier.wait_for_shards(lead_seconds, start_time)
+        start_time = start_time or time.time() + lead_seconds
+        if (late_seconds := time.time() - start_time) > _MAX_LATE_SECONDS:
+            raise TimeoutError(f"the burst was ready {late_seconds:.1f} s after its start time")
         generator.start_runs(start_time)
         faulted_processes = fault.inject_fault(start_time) if fault else {}
         if run_other_traffic:

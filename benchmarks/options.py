@@ -192,14 +192,18 @@ def add_shard_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--barrier", metavar="HOST:PORT", help="where shard 0 listens, to start all shards at once"
     )
+    parser.add_argument(
+        "--fault-machines", type=int, default=0, help="how many run `faults` with this --barrier"
+    )
 
 
 def build_barrier(arguments: argparse.Namespace) -> ShardBarrier | None:
-    """Return the barrier between the load machines, or None if there is only one."""
-    shard = Shard(*arguments.shard)
-    if not 0 <= shard.index < shard.count or (shard.count > 1) != bool(arguments.barrier):
-        sys.exit("--shard requires 0 <= INDEX < COUNT, and --barrier exactly if COUNT is above 1")
-    return ShardBarrier(shard, arguments.barrier) if arguments.barrier else None
+    """Return the barrier between the load and fault machines, or None if there is only one."""
+    shard, fault_machine_count = Shard(*arguments.shard), arguments.fault_machines
+    has_peers = shard.count + fault_machine_count > 1
+    if not 0 <= shard.index < shard.count or has_peers != bool(arguments.barrier):
+        sys.exit("--shard requires 0 <= INDEX < COUNT, and --barrier exactly with other machines")
+    return ShardBarrier(shard, arguments.barrier, fault_machine_count) if has_peers else None
 
 
 def add_check_options(parser: argparse.ArgumentParser) -> None:

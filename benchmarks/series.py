@@ -16,7 +16,7 @@ from benchmarks.deployment import (
     load_examples,
     wait_until_prepared,
 )
-from benchmarks.faults import FaultPlan
+from benchmarks.faults import FAULT_PREPARATION_SECONDS, FaultPlan, get_lead_seconds
 from benchmarks.ledgers import describe_reserve
 from benchmarks.load import LoadGenerator
 from benchmarks.machine import (
@@ -56,11 +56,13 @@ def run_bursts(
     arguments: argparse.Namespace,
     fault_plan: FaultPlan | None = None,
     barrier: ShardBarrier | None = None,
+    remote_faults: Sequence[str] = (),
 ) -> list[BurstRecord]:
     """Measure and print each burst, and save its runs in the cluster's bursts/ directory.
 
     Bursts are numbered over the cluster's life, so a reused cluster also gets fresh parameters.
     Traffic seeds restart with each series, so two series with equal options have equal mixes.
+    remote_faults has the kind of fault that other machines inject into each burst.
     """
     output_directory = cluster.directory / BURST_DIRECTORY
     output_directory.mkdir(exist_ok=True)
@@ -89,8 +91,9 @@ def run_bursts(
         time.sleep(_PLANNING_SECONDS_PER_REQUEST * len(statistics))
         _wait_until_planned(cluster)
         wait_until_prepared(cluster)
-        start_times = arguments.start_at or [None] * arguments.bursts
+        start_times = arguments.start_at or [None] * (len(remote_faults) or arguments.bursts)
         for index, start_time in enumerate(start_times, first_index):
+            kind = remote_faults[index - first_index] if remote_faults else ""
             traffic = build_traffic(arguments, index - first_index)
             if has_sessions:
                 runs = large_results.plan_runs(traffic, statistics, sorted(active_row_counts))
@@ -109,8 +112,9 @@ def run_bursts(
                 arguments.outage,
                 barrier,
                 mixed.approve_new_requests if mixed else None,
+                FAULT_PREPARATION_SECONDS + get_lead_seconds(kind) if kind else 0,
             )
-            print_burst(f"burst {index + 1}", cluster, record)
+            print_burst(f"burst {index + 1} {kind}".rstrip(), cluster, record)
             print(f"  traffic seed {traffic.seed}: {describe_mix(runs)}")
             if record.unhealthy_hospital:
                 print(f"  {asyncio.run(describe_reserve(cluster, record.unhealthy_hospital))}")

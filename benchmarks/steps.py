@@ -5,7 +5,8 @@
 3. publish, on one machine of each hospital.
 4. setup, on the researchers' machine, and then wait, on each node's machine.
 5. load, on the researchers' machine. It first integrates the requests, as setup does.
-   For bursts with faults, run faults on every node's machine meanwhile, with the same --start-at.
+   For bursts with faults, run faults on the machines of the hub and of the largest hospital
+   meanwhile, with the same --faults and --barrier.
    Run sample on every machine meanwhile.
 6. check, on one machine of each hospital. usage may be called there at any time.
 7. benchmarks.phases, on a directory with a copy of each machine's bursts/ and trace/.
@@ -25,6 +26,7 @@ from pathlib import Path
 import msgspec
 
 from benchmarks import options
+from benchmarks.barrier import join_barrier
 from benchmarks.deployment import (
     approve_examples,
     connect_data_owner,
@@ -56,8 +58,6 @@ from riverbend.protocol.documents import get_owner
 from riverbend.system.configuration import HUB_GROUP, Member, NodeConfig
 
 _ROWS_PER_WORKER = 6_000_000
-# Each machine finds out this long before a fault whether it is the target.
-_FAULT_PREPARATION_SECONDS = 1.0
 
 
 def prepare_data(arguments: argparse.Namespace) -> int:
@@ -164,32 +164,44 @@ def wait_for_preparation(arguments: argparse.Namespace) -> int:
 def submit_load(arguments: argparse.Namespace) -> int:
     """Measure bursts, and reconcile their results with the ledgers."""
     barrier = options.build_barrier(arguments)
-    records = run_bursts(LocalCluster(arguments.directory), arguments, barrier=barrier)
+    cluster = LocalCluster(arguments.directory)
+    records = run_bursts(cluster, arguments, barrier=barrier, remote_faults=arguments.faults)
     problems = [problem for record in records for problem in record.list_problems()]
     return print_result(summarize_bursts(records), problems)
 
 
+def _find_largest_hospital(cluster: LocalCluster) -> str:
+    row_counts = get_row_counts(cluster)
+    return get_owner(max(row_counts, key=row_counts.__getitem__))
+
+
 def inject_faults(arguments: argparse.Namespace) -> int:
     """Apply this machine's part of one fault per burst, to the hub or the largest hospital."""
-    if len(arguments.faults) != len(arguments.start_at):
-        sys.exit("--faults and --start-at must have equally many values")
     cluster = LocalCluster(arguments.directory)
-    row_counts = get_row_counts(cluster)
-    hospital = get_owner(max(row_counts, key=row_counts.__getitem__))
-    for kind, start_time in zip(arguments.faults, arguments.start_at, strict=True):
-        if kind == "none":
-            continue
-        plan = plan_fault(kind, arguments.fault_at)
-        delay_seconds = start_time + min(plan.offset_seconds, 0) - time.time()
-        if delay_seconds < _FAULT_PREPARATION_SECONDS:
-            sys.exit(f"too late for {kind} at {start_time}")
-        time.sleep(delay_seconds - _FAULT_PREPARATION_SECONDS)
-        fault = Fault(cluster, plan, hospital)
-        if fault.node_names:
+    hospital = _find_largest_hospital(cluster)
+    for kind in arguments.faults:
+        start_time = join_barrier(arguments.barrier)
+        fault = Fault(cluster, plan_fault(kind, arguments.fault_at), hospital)
+        if is_target := kind != "none" and bool(fault.node_names):
             print(f"{kind}: {', '.join(fault.node_names)} in the burst at {start_time:.2f}")
+            if time.time() > start_time + fault.plan.offset_seconds:
+                print("  the fault is late")
             fault.inject_fault(start_time)
-            time.sleep(max(0, start_time + arguments.restore_at - time.time()))
+        join_barrier(arguments.barrier)
+        if is_target:
             fault.restore_cluster()
+            wait_until_prepared(cluster)
+        if kind != "none":
+            time.sleep(arguments.settling_seconds)
+    return 0
+
+
+def print_leaders(arguments: argparse.Namespace) -> int:
+    """Print the name and address of the leaders of the hub and of the largest hospital."""
+    cluster = LocalCluster(arguments.directory)
+    for group in (HUB_GROUP, _find_largest_hospital(cluster)):
+        leader = cluster.find_leader(group, are_local=False)
+        print(leader.name, leader.address)
     return 0
 
 
@@ -248,6 +260,7 @@ def _build_parser() -> argparse.ArgumentParser:
         "wait": wait_for_preparation,
         "load": submit_load,
         "faults": inject_faults,
+        "leaders": print_leaders,
         "check": check_ledgers,
         "sample": sample_machine,
         "usage": print_usage,
@@ -287,11 +300,14 @@ def _build_parser() -> argparse.ArgumentParser:
     options.add_preset_option(commands["load"])
     options.add_traffic_options(commands["load"])
     options.add_shard_options(commands["load"])
+    for name in ("load", "faults"):
+        commands[name].add_argument(
+            "--faults", nargs="+", default=[], choices=("none", *FAULT_KINDS), help="one per burst"
+        )
     add_fault_option = commands["faults"].add_argument
-    add_fault_option("--faults", nargs="+", required=True, choices=("none", *FAULT_KINDS))
-    add_fault_option("--start-at", type=float, nargs="+", required=True, metavar="UNIX_TIME")
+    add_fault_option("--barrier", required=True, metavar="HOST:PORT", help="that of load")
     add_fault_option("--fault-at", type=float, default=0.5, help="seconds into the burst")
-    add_fault_option("--restore-at", type=float, default=4.0, help="when a killed leader restarts")
+    add_fault_option("--settling-seconds", type=float, default=3.0, help="after each recovery")
     commands["sample"].add_argument("--duration", type=float, default=600.0, help="seconds")
     options.add_sample_option(commands["check"])
     commands["check"].add_argument("--last", type=options.parse_count, help="debits; default: all")

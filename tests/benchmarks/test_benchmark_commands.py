@@ -6,7 +6,6 @@ import runpy
 import shutil
 import subprocess
 import sys
-import time
 import typing
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -101,8 +100,16 @@ def test_traced_burst_records_every_step_of_every_partial(directory, tmp_path):
 def test_scheduled_fault_restarts_the_largest_hospital(directory):
     cluster = LocalCluster(directory)
     pids = {name: cluster.get_pid(name) for name in cluster.get_node_names()}
-    schedule = f"--faults none restart-hospital --start-at 0 {time.time() + 4} --restore-at 0"
-    assert steps.main(f"faults {directory} {schedule}".split()) == 0
+    (address,) = choose_addresses(1)
+    schedule = f"--faults none restart-hospital --barrier {address}"
+    commands = [
+        f"steps load {directory} {TRAFFIC} {schedule} --fault-machines 1",
+        f"steps faults {directory} {schedule} --settling-seconds 0",
+    ]
+    with ThreadPoolExecutor() as executor:
+        load_output, fault_output = executor.map(run_benchmark, commands)
+    assert re.search(r"restart-hospital: p50 .*\n  10 complete", load_output)
+    assert re.search(r"in the burst at (\S+)", fault_output)[1] in load_output
     _, hospital = max(zip(cluster.settings.row_counts, cluster.hospitals, strict=True))
     restarted = [name for name, pid in pids.items() if cluster.get_pid(name) not in (pid, None)]
     assert restarted == cluster.get_node_names(hospital)
@@ -171,7 +178,8 @@ def test_wrong_value_is_found(directory):
         ("--check none --fault kill-hub-leader", "10 complete"),
         ("--check none --fault kill-owner-leader", "10 complete"),
         ("--check none --fault silent-hub-machine", "10 complete"),
-        ("--check none --fault power-loss", "10 complete"),
+        ("--check none --fault power-loss --fault-duration 1", "10 complete"),
+        ("--check none --fault hub-power-loss --fault-duration 1", "10 complete"),
         ("--check none --fault pause-hospital --fault-duration 7 --deadline 5", "runs excluded"),
     ],
 )
