@@ -10,7 +10,7 @@ The scheduler of 0.5 states the same figures for an evidence of 0.97, by a Gauss
 p is a plan's `patient_seconds`, and a batch has k distinct runs.
 
 - **A1, the cost model.** A patient changes the time of any one part of a batch, and the sum over any consecutive parts, by at most k × p. That has to hold while the node's other workers scan too.
-  It does not matter which part she is in, or whether she moves other patients between parts.
+  The parts of a compiled plan are whole segments. She is in one segment, which follows from her identifier and the number of segments, and she changes the time of no other. For any other plan she may change every part.
 - **A2, shared caches.** A scan slows another only while both run. So if her own time on each worker is at most s under full load, she prolongs no worker by more than s.
   That omits work that is padded by spinning: a heavy tile or a text of hers replaces some of the spin, and can slow another worker for that long. An attempt to measure this found under 0.5%, within its error.
 - **A3, stalls.** Stalls and speeds do not depend on her, and the observer cannot place one to within her shift.
@@ -19,7 +19,8 @@ p is a plan's `patient_seconds`, and a batch has k distinct runs.
 ## The mechanism
 
 1. A node executes one **round** at a time, with at most one worker on each core. The leader fixes each worker's parts before the start.
-2. X is the time until the last worker has replied. By A1 and A2 she changes it by at most the **sensitivity** S, the largest sum of k × p on one worker, because a maximum moves no further than its arguments.
+2. X is the time until the last worker has replied. By A1 and A2 she changes it by at most the **sensitivity** S, because a maximum moves no further than its arguments.
+   For each worker and segment, add k × p over the worker's parts that a patient of that segment can change. S is the largest of these sums. So eight runs that are each split over eight workers have S = p, if no worker reads one segment twice.
 3. A **draw** at the scale w is X + w × ln(37 / E), where E is a secret exponential. It is an **overrun** if it exceeds a public threshold.
 4. A round has up to eight **levels**. Each has twice the scale of the one below, and its own threshold. The node draws from the widest level down, and stops at the first overrun.
    It replies at that noised time, or at the lowest threshold, the **padded duration**, if there is none. Noise is positive, so the reply is never due before X.
@@ -52,7 +53,7 @@ The sampler omits E over 36.7, which has probability 1e-16. Even 2e8 draws a yea
 By a Gaussian approximation the best test is right 68% of the time. `tests/owner/rounds/test_evidence.py` checks each step numerically.
 
 **One statistic** also has its own account, with the limit 0.126 of 0.5. It bounds what is learned of a patient who affects no other statistic.
-If her shift of one part is at most s, no draw of the round moves by more than 2s / (s + S) of its sensitivity. So that account is charged the square of this share.
+If she adds at most s to any one worker through it, no draw of the round moves by more than 2s / (s + S) of its sensitivity. So that account is charged the square of this share.
 
 **The approximation of 0.5 is too kind to plans over pairs.** They have d = 0.29, and the divergence of order 6 is infinite from d = 0.18 on. Rounds keep d lower, which [doubles those plans' usual padding](scan-rounds.md#pairs).
 
@@ -61,7 +62,7 @@ If her shift of one part is at most s, no draw of the round moves by more than 2
 | Case | Rule |
 |---|---|
 | A scan reaches its CPU limit or deadline | Its values are discarded if its noised times pass the limit, whether or not it was interrupted. Noise is positive, so every interrupted scan is among those. All workers then rebuild the plan. |
-| An interrupted worker would plan again within the round, which is far more than p | A worker has at most one part of a statistic in a round. |
+| An interrupted worker would plan again within the round, which is far more than p | A worker has at most one part of a statistic in a round, unless the plan is compiled. A compiled pass binds all its parts before it reads a row. |
 | An interrupted scan would omit its sealing | Sealing is outside X. |
 | The event loop sleeps whole milliseconds from its last event, the last worker's reply | A thread sleeps until the absolute time, so the wakeup does not show X modulo 1 ms. |
 | A draw at the lowest level for a CPU limit | The leader sees the noised time, so it charges the CPU times' share of the stake in full. |

@@ -17,6 +17,7 @@ from riverbend.owner.compute.rounds.costs import ScanCost
 from riverbend.owner.compute.rounds.queue import Batch, Round, Statistic
 from riverbend.owner.compute.rounds.quotes import estimate_delay_seconds
 from riverbend.owner.compute.rounds.scheduler import RoundScheduler
+from riverbend.owner.compute.rounds.sealing import divide_sealing
 from riverbend.owner.compute.rounds.side_tasks import SideAttempt
 from riverbend.owner.compute.work import Work, WorkerId
 from riverbend.system.errors import PermissionDeniedError, UnavailableError
@@ -94,7 +95,7 @@ class HospitalModel:
 
     def __init__(self, seed=0, worker_count=1, has_patient=False, replica_names="abc"):
         self.now = self.day_count = 0.0
-        self.scheduler = RoundScheduler()
+        self.scheduler = RoundScheduler(leader_name="a")
         self.workers = [WorkerId(n, index) for n in replica_names for index in range(worker_count)]
         self.set_replicas(replica_names)
         # By account name, each total that has been proposed to the log. "" has all statistics'.
@@ -239,7 +240,9 @@ class HospitalModel:
         self.side_attempts.append(attempt)
         task, outcome, seconds = attempt.task, None, OVERHEAD_SECONDS
         if isinstance(task, tasks.ComputePartials):
-            assert sorted(task.exact_parts) == [b"%4d" % n for n in range(len(task.exact_parts))]
+            assert sorted(task.exact_parts) == [
+                b"%4d" % n * len(task.runs) for n in range(len(task.exact_parts))
+            ]
             outcome = tasks.Computed(task.runs, b"", 0, 0)
             statistic = self._statistics.get(attempt.side_task.works[0])
             seconds += self._get_sealing_seconds(statistic, task) if statistic else 0.0
@@ -284,7 +287,7 @@ class HospitalModel:
         needed_seconds = self.compute_scan_seconds(task, has_patient)
         needed_seconds += self.extra_seconds.get(worker, 0.0)
         cpu_seconds = min(needed_seconds, task.max_cpu_seconds, task.timeout_seconds / slowdown)
-        exact_values = b"%4d" % task.part_index if cpu_seconds == needed_seconds else b""
+        exact_values = b"%4d" % task.part_index * len(task.runs) * (cpu_seconds == needed_seconds)
         wall_seconds = cpu_seconds * slowdown
         reply = tasks.Computed([], exact_values, cpu_seconds, wall_seconds)
         return seconds + wall_seconds, reply
@@ -297,11 +300,11 @@ class HospitalModel:
         elapsed_seconds, outcomes = self.execute_round(started, self._has_patient)
         result = self.draw_result(started, elapsed_seconds, outcomes)
         sealing_times = collections.Counter()
-        for index, (scan, item) in enumerate(zip(started.call.scans, result.scans, strict=True)):
-            if scan.is_sealed and len(item.exact_parts) == scan.task.part_count:
-                result.scans[index] = ScanResult(scan.task.runs, cpu_seconds=item.cpu_seconds)
-                seconds = self._get_sealing_seconds(started.batches[index].statistic, scan.task)
-                sealing_times[scan.worker_indexes[0]] += seconds
+        for index, worker_index, task in divide_sealing(started.call.scans, result.scans):
+            item = result.scans[index]
+            result.scans[index] = ScanResult(item.candidates + task.runs, [], [], item.cpu_seconds)
+            statistic = started.batches[index].statistic
+            sealing_times[worker_index] += self._get_sealing_seconds(statistic, task)
         seconds = result.seconds + 2 * self.message_seconds * (started.replica.name != "a")
         if sealing_times:
             seconds += OVERHEAD_SECONDS + max(sealing_times.values())

@@ -8,6 +8,7 @@ import statistics
 
 import pytest
 
+from riverbend.engine.compiled.morsels import list_morsels
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.arrays.placement import Placement
 from riverbend.owner.compute.deadlines import DeadlineError
@@ -37,13 +38,29 @@ def list_part_segments(started, segment_count):
     return {s.task.part_index * segment_count // s.task.part_count for s in started.call.scans}
 
 
+def list_worker_segments(batch, scan):
+    """Return each worker index with each segment whose patients can change its part of scan."""
+    limits, task = batch.statistic.limits, scan.task
+    if not limits.max_part_count:
+        return list(itertools.product(scan.worker_indexes, range(limits.segment_count)))
+    return [
+        (worker_index, morsel.segment_index)
+        for part_index, worker_index in enumerate(scan.worker_indexes, task.part_index)
+        for morsel in list_morsels(limits.segment_count, part_index, task.part_count)
+    ]
+
+
 @pytest.mark.parametrize("seed", range(30))
 def test_random_traffic_ends_and_every_round_has_noise_for_its_layout(seed):
     generator = random.Random(seed)
     hospital = HospitalModel(seed, generator.choice([1, 2, 8]), replica_names="abc"[: 1 + seed % 3])
     bounds = [generator.choice([2e-6, 5e-6, 3e-5, 4e-4, 0.02]) for _ in range(6)]
     counts = (generator.choice([1, 3, 64]) for _ in bounds)
-    items = [hospital.create_statistic(p, 4, max_run_count=next(counts)) for p in bounds]
+    items = [
+        # The parts of every other statistic are whole segments.
+        hospital.create_statistic(p, 7, max_run_count=next(counts), max_part_count=index % 2 * 7)
+        for index, p in enumerate(bounds)
+    ]
     if seed % 5 == 0:
         for item in items:
             item.placement = Placement(tuple(hospital.scheduler.queue.replicas))
@@ -70,7 +87,7 @@ def test_random_traffic_ends_and_every_round_has_noise_for_its_layout(seed):
             assert batch.statistic.account is account
             count = len({parameters[run] for run in scan.task.runs})
             shift = count * batch.statistic.limits.patient_seconds
-            shifts.update(dict.fromkeys(scan.worker_indexes, shift))
+            shifts.update(dict.fromkeys(list_worker_segments(batch, scan), shift))
         shift = max(shifts.values())
         spent_evidence = invert_noise_scale(shift, started.call.noise_scale)
         for scan in started.call.scans:
@@ -85,7 +102,28 @@ def test_random_traffic_ends_and_every_round_has_noise_for_its_layout(seed):
             assert invert_noise_scale(cpu_shift, scan.measurement_scale) <= charge * (1 + 1e-9)
         pairs = zip(started.batches, started.call.scans, strict=True)
         uses = [(batch.statistic, index) for batch, scan in pairs for index in scan.worker_indexes]
+        uses = [item for item in uses if not item[0].limits.max_part_count]
         assert len(uses) == len(set(uses))
+
+
+def test_splitting_runs_over_all_workers_does_not_add_up_their_sensitivities():
+    hospital = HospitalModel(worker_count=4, replica_names="b")
+    for _ in range(4):
+        fields = {"segment_count": 4, "max_part_count": 4}
+        hospital.submit_run(create_known_statistic(hospital, 0.04, **fields), 0.04)
+    hospital.run_for(1)
+    [started] = hospital.rounds
+    assert [sorted(scan.worker_indexes) for scan in started.call.scans] == [[0, 1, 2, 3]] * 4
+    assert started.call.sensitivity_seconds == LIGHT_SECONDS
+
+
+@pytest.mark.parametrize(("worker_count", "expected_count"), [(2, 2), (8, 7)])
+def test_busy_leader_with_many_workers_keeps_one_core(worker_count, expected_count):
+    hospital = HospitalModel(worker_count=worker_count, replica_names="a")
+    for _ in range(16):
+        hospital.submit_run(create_known_statistic(hospital, 0.005), 0.005)
+    hospital.run_for(1)
+    assert len(hospital.rounds[0].worker_indexes) == expected_count
 
 
 @pytest.mark.parametrize("stall_seconds", [0, 0.03, 3], ids=["none", "overruns", "past the limit"])

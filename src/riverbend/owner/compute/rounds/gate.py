@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.rounds.calls import ExecuteRound, RoundResult, Scan, ScanResult
 from riverbend.owner.compute.rounds.noise import add_noise, draw_overrun
+from riverbend.owner.compute.rounds.sealing import divide_sealing
 from riverbend.owner.compute.supervisor import WorkerSupervisor
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import decode
@@ -30,6 +31,10 @@ _THREAD_SLEEP_SECONDS = 0.05
 PartOutcome = tasks.Computed | RiverbendError
 
 
+def _find_error(outcomes: Sequence[PartOutcome]) -> RiverbendError | None:
+    return next((item for item in outcomes if isinstance(item, RiverbendError)), None)
+
+
 def draw_result(
     call: ExecuteRound,
     elapsed_seconds: float,
@@ -40,7 +45,7 @@ def draw_result(
     seconds, level = draw_overrun(elapsed_seconds, call.noise_scale, call.thresholds, generator)
     results = []
     for scan, parts in zip(call.scans, outcomes, strict=True):
-        if error := next((item for item in parts if isinstance(item, RiverbendError)), None):
+        if error := _find_error(parts):
             pairs = zip(scan.worker_indexes, parts, strict=True)
             indexes = [index for index, item in pairs if isinstance(item, UnavailableError)]
             results.append(ScanResult(error=encode_error(error), lost_worker_indexes=indexes))
@@ -107,16 +112,16 @@ class RoundGate:
     async def _seal_scans(self, scans: list[Scan], results: list[ScanResult]) -> list[ScanResult]:
         """Replace the exact values of each scan of all parts with its candidates."""
         groups: dict[int, list[tuple[int, tasks.ComputePartials]]] = {}
-        for index, (scan, result) in enumerate(zip(scans, results, strict=True)):
-            if scan.is_sealed and len(result.exact_parts) == scan.task.part_count:
-                task = build_sealing_task(scan.task, result.exact_parts, result.part_versions)
-                groups[index] = [(scan.worker_indexes[0], task)]
-        for index, [item] in zip(groups, await self._run_tasks([*groups.values()]), strict=True):
+        for index, worker_index, task in divide_sealing(scans, results):
+            groups.setdefault(index, []).append((worker_index, task))
+        for index, items in zip(groups, await self._run_tasks([*groups.values()]), strict=True):
             cpu_seconds = results[index].cpu_seconds
-            if isinstance(item, RiverbendError):
-                results[index] = ScanResult(cpu_seconds=cpu_seconds, error=encode_error(item))
+            if error := _find_error(items):
+                results[index] = ScanResult(cpu_seconds=cpu_seconds, error=encode_error(error))
             else:
-                results[index] = ScanResult(item.candidates, cpu_seconds=cpu_seconds)
+                replies = (item for item in items if isinstance(item, tasks.Computed))
+                candidates = [candidate for item in replies for candidate in item.candidates]
+                results[index] = ScanResult(candidates, cpu_seconds=cpu_seconds)
         return results
 
     async def _run_tasks(
@@ -133,15 +138,6 @@ class RoundGate:
                 self._supervisor.kill_stopped_worker(index)
         replies = iter(futures)
         return [[_read_part(task, next(replies)) for _, task in group] for group in groups]
-
-
-def build_sealing_task(
-    task: tasks.ComputePartials, exact_parts: list[bytes], part_versions: list[bytes]
-) -> tasks.ComputePartials:
-    """Return the task that adds all parts of task's runs, and noises and seals the sums."""
-    return replace(
-        task, part_index=0, part_count=1, exact_parts=exact_parts, part_versions=part_versions
-    )
 
 
 def _list_parts(scan: Scan) -> list[tuple[int, tasks.ComputePartials]]:

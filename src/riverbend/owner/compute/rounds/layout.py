@@ -1,22 +1,11 @@
-"""Assigns a round's parts to workers, and builds its call.
+"""Builds a round's call: its parts, its noise, its stakes and its limits."""
 
-The assignment is fixed before the round starts. A patient changes each part's time by at most its
-runs' patient_seconds, so she changes the round's by at most the largest sum of those on one worker:
-the sensitivity. A worker that took the next part when it became free would lose that bound.
-"""
-
-import collections
-import heapq
-import math
-import operator
 from collections.abc import Sequence
-from dataclasses import dataclass
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from riverbend.owner.compute.rounds.assignment import ScanRequest, choose_assignment
 from riverbend.owner.compute.rounds.calls import ExecuteRound, Scan
-from riverbend.owner.compute.rounds.costs import weigh_runs
 from riverbend.owner.compute.rounds.evidence import EvidenceAccount, Stake
 from riverbend.owner.compute.rounds.noise import (
     DEVIATION_SCALE_COUNT,
@@ -25,22 +14,14 @@ from riverbend.owner.compute.rounds.noise import (
 )
 from riverbend.owner.compute.rounds.queue import (
     LONG_ROUND_SECONDS,
-    Batch,
     Replica,
     Round,
     RunQueue,
-    Statistic,
 )
 from riverbend.owner.compute.rounds.quotes import Demand, Quote, quote_round
 from riverbend.owner.compute.tasks import ComputePartials
 from riverbend.owner.compute.work import WorkerId
 
-# The time of a part outside its scan, and the least that its scan should take.
-PART_OVERHEAD_SECONDS, _MIN_PART_SECONDS = 0.0005, 0.004
-# Parts are balanced as if each took this many deviations longer than its estimate.
-_DEVIATION_COUNT = 0.5
-# Each part adds to the noise of a measurement, so a scan that needs one has parts of this length.
-_MEASURED_PART_SECONDS = 0.008
 # A measurement is paid for only if its deviation is at most this many times the estimate's.
 _MAX_MEASUREMENT_DEVIATION_FACTOR = 1.5
 # A scan is interrupted this long after its padded duration, plus this many times its estimate, plus
@@ -55,166 +36,11 @@ _REPEATED_HEDGE_FACTOR = 4
 _MAX_TASK_SECONDS = 1e7
 
 
-@dataclass(slots=True)
-class ScanRequest:
-    """A batch in the next round. A batch with parts already has its part indexes."""
-
-    batch: Batch
-    # The workers that may scan it, and the most parts that it may have.
-    worker_indexes: list[int]
-    max_part_count: int
-    # A new batch is scanned in this many rounds, of which this one has that index.
-    round_count: int = 1
-    round_index: int = 0
-    part_indexes: range = range(0)
-
-    def estimate_seconds(self) -> float:
-        """Return the CPU time that its parts divide."""
-        return self.batch.statistic.cost.get_scan_seconds() * self.get_weight()
-
-    def get_setup_seconds(self) -> float:
-        """Return the CPU time that each of its parts takes in addition."""
-        seconds = self.batch.statistic.cost.setup_seconds * weigh_runs(self.batch.run_count)
-        return PART_OVERHEAD_SECONDS + seconds
-
-    def get_deviation_seconds(self) -> float:
-        """Return the uncertainty of estimate_seconds."""
-        return self.batch.statistic.cost.get_run_deviation_seconds() * self.get_weight()
-
-    def get_weight(self) -> float:
-        """Return its CPU time as a multiple of that of one run over all patients."""
-        batch = self.batch
-        share = len(self.part_indexes) / batch.part_count if batch.part_count else 0.0
-        return weigh_runs(batch.run_count) * (share or 1 / self.round_count)
-
-    def get_patient_seconds(self) -> float:
-        """Return the most by which one patient changes any one of its parts, or their sum."""
-        return self.batch.run_count * self.batch.statistic.limits.patient_seconds
-
-    def get_part_share(self, part_count: int) -> float:
-        """Return the share of its time that the longest of part_count parts takes."""
-        round_count = self.round_count if not self.batch.part_count else math.inf
-        segment_count = self.batch.statistic.get_max_part_count() / round_count
-        if not 1 <= segment_count < math.inf:
-            return 1 / part_count
-        return min(math.ceil(segment_count / part_count) / segment_count, 1)
-
-
-class _Assignment(NamedTuple):
-    # The worker of each part, for each request.
-    worker_indexes: list[list[int]]
-    sensitivity_seconds: float
-    # Of the worker that is likely to be the last.
-    load_seconds: float
-    deviation_seconds: float
-
-
-def _split_requests(
-    requests: Sequence[ScanRequest], durations: list[float], max_total: int, min_seconds: float
-) -> list[int]:
-    """Return each request's part count, from splitting the longest part up to max_total parts."""
-    counts = [len(item.part_indexes) or 1 for item in requests]
-    heap = [(-durations[i], i) for i, item in enumerate(requests) if not item.part_indexes]
-    heapq.heapify(heap)
-    spare_count = max_total - sum(counts)
-    while heap and -heap[0][0] > min_seconds:
-        negated_seconds, index = heapq.heappop(heap)
-        request, count = requests[index], counts[index]
-        seconds = _MEASURED_PART_SECONDS * request.batch.statistic.cost.needs_measurement()
-        if -negated_seconds < max(seconds, request.get_setup_seconds()):
-            continue
-        share = request.get_part_share(count)
-        for new_count in range(count + 1, min(request.max_part_count, count + spare_count) + 1):
-            if (new_share := request.get_part_share(new_count)) < share:
-                counts[index], spare_count = new_count, spare_count - (new_count - count)
-                heapq.heappush(heap, (-durations[index] * new_share, index))
-                break
-    return counts
-
-
-def _assign_parts(
-    requests: Sequence[ScanRequest], durations: list[float], counts: list[int], delay_ratio: float
-) -> _Assignment:
-    """Give the longest parts first to the workers on which they prolong the round least.
-
-    A round takes the largest load plus delay_ratio times the largest shift, of any two workers.
-    A worker gets at most one part of a statistic. After an interrupt it would plan the statistic
-    again for a second, which would lengthen the round by far more than patient_seconds.
-    """
-    loads: dict[int, float] = {index: 0.0 for item in requests for index in item.worker_indexes}
-    delays, means, variances = loads.copy(), loads.copy(), loads.copy()
-    shares = [item.get_part_share(count) for item, count in zip(requests, counts, strict=True)]
-    part_delays = [delay_ratio * item.get_patient_seconds() for item in requests]
-    max_load = sum(durations) / len(loads)
-    max_delay = max(*part_delays, sum(map(operator.mul, part_delays, counts)) / len(loads))
-    used_indexes: dict[Statistic, set[int]] = {}
-    assigned: list[list[int]] = [[] for _ in requests]
-    for index in sorted(
-        range(len(requests)), key=lambda i: -durations[i] * shares[i] - part_delays[i]
-    ):
-        request, share, delay = requests[index], shares[index], part_delays[index]
-        seconds = durations[index] * share + request.get_setup_seconds()
-        used = used_indexes.setdefault(request.batch.statistic, set())
-        costs = sorted(
-            (
-                max(loads[i] + seconds, max_load) + max(delays[i] + delay, max_delay),
-                loads[i] + delays[i],
-                i,
-            )
-            for i in request.worker_indexes
-            if i not in used
-        )
-        assigned[index] = [item[-1] for item in costs[: counts[index]]]
-        assert len(assigned[index]) == counts[index], "a statistic has more parts than workers"
-        used.update(assigned[index])
-        mean_seconds = request.estimate_seconds() * share + request.get_setup_seconds()
-        variance = (request.get_deviation_seconds() * share) ** 2
-        for worker in assigned[index]:
-            loads[worker], delays[worker] = loads[worker] + seconds, delays[worker] + delay
-            means[worker], variances[worker] = (
-                means[worker] + mean_seconds,
-                variances[worker] + variance,
-            )
-            max_load, max_delay = max(max_load, loads[worker]), max(max_delay, delays[worker])
-    shifts = collections.Counter[int]()
-    for request, indexes in zip(requests, assigned, strict=True):
-        shifts.update(dict.fromkeys(indexes, request.get_patient_seconds()))
-    last = max(loads, key=lambda i: means[i] + math.sqrt(variances[i]))
-    return _Assignment(assigned, max(shifts.values()), means[last], math.sqrt(variances[last]))
-
-
-def _choose_assignment(
-    requests: Sequence[ScanRequest], deposit_count: float, slowdown: float
-) -> _Assignment:
-    """More parts balance the workers, and fewer need less noise. Return the fastest of a few."""
-    durations = [
-        item.estimate_seconds() + _DEVIATION_COUNT * item.get_deviation_seconds()
-        for item in requests
-    ]
-    worker_count = max(len(item.worker_indexes) for item in requests)
-    shifts = [item.get_patient_seconds() for item in requests]
-    shift = max(*shifts, sum(shifts) / worker_count)
-    demand = Demand(deposit_count, shift, PART_OVERHEAD_SECONDS)
-    quote = quote_round([requests[0].batch.statistic], demand)
-    delay_ratio = quote.expected_seconds / shift / slowdown
-    # On contended cores, each further part may wait for a core and so delay the round.
-    min_seconds = max(_MIN_PART_SECONDS * slowdown, sum(durations) / worker_count / 3)
-    depth = math.ceil(len(requests) / worker_count)
-    candidates = {
-        tuple(_split_requests(requests, durations, item * worker_count, min_seconds))
-        for item in {depth, depth + 1, 2 * depth + 1}
-    }
-    return min(
-        (_assign_parts(requests, durations, [*item], delay_ratio) for item in sorted(candidates)),
-        key=lambda a: a.load_seconds + a.deviation_seconds + delay_ratio * a.sensitivity_seconds,
-    )
-
-
 def build_round(requests: Sequence[ScanRequest], replica: Replica, queue: RunQueue) -> Round:
     """Return the round, and give each new batch its parts. Nothing is staked or charged yet."""
     now, min_slowdown = queue.now, queue.get_min_slowdown()
     deposit_count = queue.count_run_deposits() * sum(item.batch.run_count for item in requests)
-    assigned, sensitivity_seconds, load_seconds, deviation_seconds = _choose_assignment(
+    assigned, sensitivity_seconds, load_seconds, deviation_seconds = choose_assignment(
         requests, deposit_count, replica.slowdown
     )
     needs_planning = False
@@ -281,12 +107,12 @@ def build_round(requests: Sequence[ScanRequest], replica: Replica, queue: RunQue
 
 
 def _estimate_sealing_seconds(requests: Sequence[ScanRequest], scans: list[Scan]) -> float:
-    seconds = collections.defaultdict[int, float](float)
-    for request, scan in zip(requests, scans, strict=True):
-        if scan.is_sealed:
-            run_seconds = request.batch.statistic.get_sealing_seconds()
-            seconds[scan.worker_indexes[0]] += run_seconds * len(scan.task.runs)
-    return max(seconds.values(), default=0.0)
+    durations = (
+        request.batch.statistic.get_sealing_seconds() * len(scan.task.runs)
+        for request, scan in zip(requests, scans, strict=True)
+        if scan.is_sealed
+    )
+    return sum(durations) / len({index for scan in scans for index in scan.worker_indexes})
 
 
 def _quote_measurement(request: ScanRequest, shift: float, scan_count: int) -> float:
@@ -317,7 +143,8 @@ def _divide_stake(
     shifts: dict[EvidenceAccount, float] = {}
     for request in requests:
         account = request.batch.statistic.own_account
-        shifts[account] = max(shifts.get(account, 0.0), request.get_patient_seconds())
+        shift = shifts.get(account, 0.0) + request.get_patient_seconds()
+        shifts[account] = min(shift, sensitivity_seconds)
     # Of all the round's draws, she moves her own scan's CPU time by the largest share of its bound.
     stakes = {a: stake.scale((2 * s / (s + sensitivity_seconds)) ** 2) for a, s in shifts.items()}
     return {requests[0].batch.statistic.account: stake} | stakes

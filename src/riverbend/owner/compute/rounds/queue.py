@@ -32,6 +32,9 @@ _RUN_SEALING_SECONDS, _VALUE_SEALING_SECONDS = 0.0005, 3e-6
 # A run has a deposit for each pending run to this power, up to this many. A margin then delays not
 # only its own runs, and busy cores cause more overruns.
 _PRESSURE_EXPONENT, _MAX_DEPOSIT_COUNT = 1.5, 12
+# A busy leader takes a third of one worker's core, and a round waits for its last worker. From this
+# many workers on, a round is shorter without that one.
+_MIN_SPARING_WORKER_COUNT = 5
 
 
 @dataclass(slots=True, eq=False)
@@ -230,7 +233,7 @@ class Replica:
         shares = self.memory_shares
         return [i for i in range(self.worker_count) if not shares or shares[i] >= min_memory_bytes]
 
-    def list_round_workers(self, now: float) -> list[int]:
+    def list_usable_workers(self, now: float) -> list[int]:
         """Return the idle workers, without those that have recently been lost unless all have."""
         indexes = self.list_idle_workers()
         return [
@@ -253,7 +256,8 @@ class Replica:
 class RunQueue:
     """A researcher's clock is the time at which her share of the workers would finish her scans."""
 
-    def __init__(self) -> None:
+    def __init__(self, leader_name: str = "") -> None:
+        self._leader_name = leader_name
         self.now = 0.0
         self.wake_time = math.inf
         # Once this is set, no long round starts for a new batch.
@@ -294,6 +298,16 @@ class RunQueue:
         """Return how many deposits a run has that starts now."""
         run_count = len(self.batches) + sum(len(item.batches) for item in self.list_rounds())
         return min(math.pow(max(run_count, 1), _PRESSURE_EXPONENT), _MAX_DEPOSIT_COUNT)
+
+    def list_round_workers(self, replica: Replica) -> list[int]:
+        """Return the workers of replica's next round. A busy leader keeps one core for itself."""
+        indexes = replica.list_usable_workers(self.now)
+        is_busy = replica.name == self._leader_name and (
+            len(self.batches) > 1 or self.list_rounds()
+        )
+        if is_busy and len(indexes) == replica.worker_count >= _MIN_SPARING_WORKER_COUNT:
+            return indexes[:-1]
+        return indexes
 
     def list_rounds(self) -> list[Round]:
         """Return the running rounds."""

@@ -11,11 +11,11 @@ from msgspec.structs import replace
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.deadlines import DeadlineError
 from riverbend.owner.compute.memory_shares import ORDINARY_PLAN_BYTES
+from riverbend.owner.compute.rounds.assignment import PART_OVERHEAD_SECONDS
 from riverbend.owner.compute.rounds.calls import RoundResult, Scan, ScanResult
 from riverbend.owner.compute.rounds.estimates import update_estimates
 from riverbend.owner.compute.rounds.failures import LOSS_BACKOFF_SECONDS
-from riverbend.owner.compute.rounds.gate import build_sealing_task
-from riverbend.owner.compute.rounds.layout import PART_OVERHEAD_SECONDS, build_round
+from riverbend.owner.compute.rounds.layout import build_round
 from riverbend.owner.compute.rounds.queue import (
     LONG_ROUND_SECONDS,
     Batch,
@@ -25,6 +25,7 @@ from riverbend.owner.compute.rounds.queue import (
     Statistic,
 )
 from riverbend.owner.compute.rounds.quotes import LONG_MARGIN_SECONDS, estimate_delay_seconds
+from riverbend.owner.compute.rounds.sealing import build_sealing_task, select_runs
 from riverbend.owner.compute.rounds.selection import (
     RoundSelector,
     check_deadline,
@@ -49,8 +50,8 @@ Effect = Round | SideAttempt | Release
 class RoundScheduler:
     """Call advance at queue.wake_time, and after any other call that changes something."""
 
-    def __init__(self) -> None:
-        self.queue = RunQueue()
+    def __init__(self, leader_name: str = "") -> None:
+        self.queue = RunQueue(leader_name)
         self._side_tasks = SideTasks(self.queue)
         # When work was last completed, or none was pending.
         self._progress_time = 0.0
@@ -275,10 +276,9 @@ class RoundScheduler:
             indexes = {work.parameters: index for index, work in enumerate(works)}
             for work in late_works:
                 assert isinstance(work.task, tasks.ComputePartials)
-                counts = indexes[work.parameters], len(works) - indexes[work.parameters] - 1
+                share = select_runs(task, indexes[work.parameters], indexes[work.parameters] + 1)
                 single = replace(work.task, plan_generation=task.plan_generation)
-                single = build_sealing_task(single, parts, versions)
-                single = replace(single, skipped_run_counts=counts)
+                single = build_sealing_task(single, share.exact_parts, versions)
                 self._side_tasks.items[SideTask([work], single, seconds, replica.name)] = None
 
     def _fail_scan(self, replica: Replica, batch: Batch, scan: Scan, error: RiverbendError) -> None:

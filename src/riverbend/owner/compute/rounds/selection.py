@@ -6,8 +6,8 @@ import math
 from dataclasses import dataclass, field
 
 from riverbend.owner.compute.deadlines import DeadlineError
+from riverbend.owner.compute.rounds.assignment import ScanRequest
 from riverbend.owner.compute.rounds.costs import weigh_runs
-from riverbend.owner.compute.rounds.layout import ScanRequest
 from riverbend.owner.compute.rounds.queue import (
     LONG_ROUND_SECONDS,
     Batch,
@@ -79,7 +79,7 @@ class RoundSelector:
 
     def __init__(self, queue: RunQueue, replica: Replica) -> None:
         self._queue, self._replica = queue, replica
-        self._worker_indexes = replica.list_round_workers(queue.now)
+        self._worker_indexes = queue.list_round_workers(replica)
         self._worker_count = len(self._worker_indexes)
         self._deposit_count = queue.count_run_deposits()
         # A slower replica gets a smaller round.
@@ -337,7 +337,8 @@ class RoundSelector:
             request.batch.estimate_seconds()
             * weigh_runs(distinct_count)
             / request.round_count
-            / self._cpu_seconds,
+            / self._cpu_seconds
+            / max(statistic.limits.max_part_count, 1),
         )
         count = min(math.ceil(max(shares) * self._worker_count - 1e-9), distinct_count)
         count = min(
@@ -357,7 +358,9 @@ class RoundSelector:
                 batch.works += other.works
                 del self._queue.batches[other]
             batch.run_count = len({work.parameters for work in batch.works})
-            max_part_count = len(request.worker_indexes) // count
+            max_part_count = len(request.worker_indexes)
+            if not statistic.limits.max_part_count:
+                max_part_count //= count
             fields = (
                 request.worker_indexes,
                 max_part_count,
