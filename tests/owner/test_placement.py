@@ -84,3 +84,19 @@ def test_a_short_deadline_moves_the_part_of_a_paused_replica_in_time():
     work = hospital.submit_run(statistic, 0.03, timeout_seconds=0.9)
     hospital.run_for(2)
     assert hospital.get_wait(work) < 0.9
+
+
+@pytest.mark.parametrize(
+    ("load_seconds", "stall_seconds", "is_moved"), [(10, 6, False), (10, 12, True), (60, 20, False)]
+)
+def test_part_moves_only_if_a_load_and_a_reload_are_faster_and_in_time(
+    load_seconds, stall_seconds, is_moved
+):
+    hospital, statistic = HospitalModel(), create_statistic(seconds=0.1)
+    statistic.placement, statistic.load_seconds = Placement(MEMBERS), load_seconds
+    hospital.draw_stall_seconds = lambda worker, _: stall_seconds * (worker.replica == "b")
+    work = hospital.submit_run(statistic, 0.03)
+    hospital.run_for(30)
+    assert hospital.get_wait(work) < 30
+    replicas = [part.worker.replica for part in hospital.list_parts() if part.task.part_index == 1]
+    assert (replicas != ["b"]) == is_moved

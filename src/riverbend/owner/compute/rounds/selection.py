@@ -38,7 +38,7 @@ _RUN_DELAY_SECONDS = 0.01
 # A selection ends when it has skipped more statistics than this.
 _MAX_SKIPPED_COUNT = 8
 # A part waits for the replica that holds its segments until a round there takes this much longer
-# than loading them would.
+# than moving them would.
 _PLACEMENT_SECONDS = 1.0
 # A snapshot's windows together admit new batches for this long, a third of the default deadline.
 _SWEEP_SECONDS = 10.0
@@ -316,10 +316,14 @@ class RoundSelector:
             return True
         if holder not in queue.list_readers(batch.works[0], statistic.limits.min_memory_bytes):
             return True
-        seconds = _PLACEMENT_SECONDS + statistic.load_seconds / len(placement.replicas)
         # Contended cores make a load as slow as a round.
-        seconds *= self._replica.slowdown
-        seconds = min(seconds, (batch.works[0].deadline - batch.works[0].arrival_time) / 2)
+        work, slowdown = batch.works[0], self._replica.slowdown
+        load_seconds = slowdown * statistic.load_seconds / len(placement.replicas)
+        if load_seconds > work.deadline - queue.now:
+            return False
+        # This replica later has to load the segments that it evicts for these.
+        seconds = slowdown * _PLACEMENT_SECONDS + 2 * load_seconds
+        seconds = min(seconds, (work.deadline - work.arrival_time) / 2)
         if estimate_delay_seconds(statistic) > seconds or batch.failures.loss_count > 1:
             return True
         if not (running := holder.round):
