@@ -6,7 +6,7 @@ import pytest
 from playwright.sync_api import expect
 
 from riverbend import connect
-from riverbend.cli import request as request_commands
+from riverbend.cli import request_decisions as request_commands
 from riverbend.cli.main import run_command
 from tests.console.actions import click_button, click_link
 from tests.console.studies import approve_study, run_study, submit_study

@@ -13,6 +13,7 @@ from riverbend.owner.compute.rounds.calls import ExecuteRound, Scan
 from riverbend.protocol import (
     calls,
     catalogs,
+    comments,
     exclusion_calls,
     hub_calls,
     owner_calls,
@@ -107,7 +108,14 @@ class CallGenerator:
         catalog = Unsigned(
             "catalog", catalogs.CatalogDocument(generation=1, admitted_at=1, **fields)
         )
+        comment = Unsigned(
+            "comment",
+            comments.CommentDocument(request_id=request_id, author="rika", hospital="", text="?"),
+        )
         user_calls = [
+            comments.AddComment(comment),
+            comments.ListComments(request_id, rng.choice([None, "0" * 32])),
+            comments.ListNewComments(comments.CommentCursor()),
             catalogs.PublishCatalog(catalog),
             catalogs.ListCatalogs(rng.choice([None, request_id])),
             catalogs.GetCatalogRun(request_id, self._run_ids[-1], 1, [DATASET]),
@@ -131,6 +139,15 @@ class CallGenerator:
             hub_calls.ListApprovals(),
         ]
         node_calls = [
+            comments.FindChainPosition(self.session, [comments.ChainPosition(1, bytes(32))]),
+            comments.ReturnComments(
+                self.session,
+                [
+                    comments.CommentRecord("request", request, 1),
+                    comments.CommentRecord("comment", comment, 1),
+                ],
+            ),
+            comments.FetchComments(self.session, rng.randrange(3)),
             hub_calls.OpenSession(rng.randbytes(16)),
             hub_calls.ListReceipts(100),
             UploadSlice(bytes(32), rng.choice([0, 100]), bytes(100)),

@@ -25,6 +25,7 @@ from riverbend.protocol import hub_calls
 from riverbend.protocol.budgets import BudgetStatus, Policy
 from riverbend.protocol.catalogs import CatalogDocument
 from riverbend.protocol.closures import RunRecord
+from riverbend.protocol.comments import CommentDocument, CommentRecord
 from riverbend.protocol.documents import RequestDocument, RunDocument, RunLimits, compute_request_id
 from riverbend.protocol.encoding import Name, Signed, decode, decode_union, encode
 from riverbend.protocol.network_records import MembershipDocument
@@ -224,6 +225,8 @@ def generate_input(rng, state):
     document = MembershipDocument(owner=owner, is_removed=rng.random() < 0.3, number=change_number)
     membership, roster = Unsigned("membership", document), {rng.choice(OWNERS): [b"origin"]}
     records = (RevocationList(), roster, [wrap_document(document)], [wrap_document(document)])
+    fields = {"author": "rika", "hospital": "", "text": rng.choice("abc")}
+    comment = wrap_document(CommentDocument(request_id=rng.choice(REQUEST_IDS), **fields))
     weights_by_input = [
         (commands.AddRequest(Unsigned("request", rng.choice(REQUESTS)), 1), 3),
         (commands.StartWithdrawal(rng.choice(REQUEST_IDS)), 1),
@@ -243,6 +246,9 @@ def generate_input(rng, state):
         (commands.DrawChangeNumber(rng.randrange(3)), 1),
         (commands.StoreMembership(membership), 1),
         (generate_catalog(rng), 1),
+        (commands.StoreComment(comment, 1), 1),
+        (commands.MergeComments(owner, record.session, [CommentRecord("comment", comment, 1)]), 1),
+        (commands.ConfirmComments(owner, record.session, rng.randrange(9)), 1),
         (StoreRevocations(RevocationList(rng.randrange(5), frozenset("abc"), b"pem")), 1),
     ]
     return rng.choices(*zip(*weights_by_input, strict=True))[0]
@@ -258,6 +264,9 @@ def build_command(value, pair, blobs, due_run_ids=()):
     if isinstance(value, ResultReturn):
         returned = verify_record(CREDENTIALS, value.record)
         value = commands.LoggedReturn(value.holder, [returned], value.lost_run_ids)
+    if isinstance(value, commands.MergeComments) and "request" in [r.kind for r in value.records]:
+        # The API verifies a returned request, and no comment passes that.
+        raise NotFoundError(value.owner)
     if isinstance(value, commands.MergeNetworkRecords):
         for signed in (*value.memberships, *value.unverified_memberships):
             decode(signed.payload, MembershipDocument)

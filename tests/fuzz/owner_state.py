@@ -16,6 +16,7 @@ from riverbend.privacy.pacing import get_year_start
 from riverbend.protocol import ledger
 from riverbend.protocol.budgets import Policy
 from riverbend.protocol.closures import ClosureDocument, RunRecord
+from riverbend.protocol.comments import ChainPosition, CommentRecord, CopyPage
 from riverbend.protocol.documents import RequestDocument, compute_request_id
 from riverbend.protocol.encoding import decode, decode_union, encode
 from riverbend.protocol.exclusion_calls import AddExclusionPart, ConfirmExclusions
@@ -109,6 +110,7 @@ def generate_command(rng, state):
     loss = rng.choice([None, None, None, ledger.LossEntry(2027)])
     year, chain = state.budgets.year + 1, list_random_records(rng, state)
     changes = generate_policy_changes(rng)
+    comment = CommentRecord("comment", sign_documents(signed_run), NOW)
     weights_by_command = [
         (commands.StartSession(NOW, rng.randbytes(16), rng.randbytes(32), loss), 2),
         (commands.SetDataOwner(NOW, OPERATOR, nonce, DATA_OWNER_ENTRY), 1),
@@ -131,6 +133,7 @@ def generate_command(rng, state):
         (commands.DebitBatch(settle, [hold, hold, resume]), 3),
         (commands.RaiseSlot(NOW, DATASET, b"digest", rng.randrange(10**6)), 1),
         (commands.KeepRequest(ReturnedRequest(Unsigned("request", request), NOW)), 1),
+        (commands.KeepComments(session_id, CopyPage([(1, comment)], 1, ChainPosition(1))), 1),
         (commands.ChangeExclusions(0, AddExclusionPart(DATASET, bytes(32), bytes(8))), 1),
         (commands.ChangeExclusions(0, ConfirmExclusions(DATASET, [], True)), 1),
         (commands.DiscardRecords(chain), 1),

@@ -2,11 +2,13 @@
 
 import contextlib
 import io
+from types import SimpleNamespace
 
 from msgspec.structs import replace
 
 from riverbend.cli.request_views import print_request
 from riverbend.client.affordability import RunPricing
+from riverbend.client.comments import CommentThread
 from riverbend.client.models import build_dataset, build_request
 from riverbend.client.request_text import diff_requests
 from riverbend.model.release import validate_release
@@ -39,9 +41,15 @@ def show_request(request):
     """Render request for a terminal, a notebook and a comparison."""
     budget = BudgetStatus("a/visits", 2027, Policy(accountant="zcdp"))
     costs = [RunPricing(request.id, request.document, request.author).describe_cost(budget)]
+    client = SimpleNamespace(
+        group="a",
+        list_datasets=lambda _: [DATASET],
+        list_run_costs=lambda _: costs,
+        load_comment_threads=lambda _: {request.id: CommentThread([], "")},
+    )
     with contextlib.redirect_stdout(io.StringIO()) as output:
         for output_format in ("table", "json", "csv"):
-            print_request(request, [DATASET], costs, "a", output_format)
+            print_request(client, request, output_format)
     assert not set(output.getvalue()) & set("\x1b\0\u202e"), "a control character was printed"
     assert "<script>" not in request._repr_html_()
     assert not diff_requests(request, request)

@@ -177,7 +177,7 @@ HUB_BUGS = {
     ),
     "reading a request without a barrier": (
         "a status omits",
-        replace_result(RequestApi, "_prepare_read"),
+        replace_result(RequestApi, "prepare_read"),
     ),
     "answering from a stale feed": (
         "answered a revoked caller",

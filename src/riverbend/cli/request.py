@@ -1,6 +1,5 @@
-"""`riverbend request`: checking, submitting, reviewing and deciding requests."""
+"""`riverbend request`: checking, submitting, reading and commenting on requests."""
 
-import contextlib
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import get_args
@@ -14,27 +13,24 @@ from riverbend.cli.options import (
     fetch_pages,
     format_option,
     get_limit,
-    is_interactive,
     limit_option,
     note_omissions,
     note_truncation,
     parameters_option,
     profile_option,
     request_id_argument,
-    require_confirmation,
     timeout_option,
-    yes_option,
 )
 from riverbend.cli.output import (
     OutputFormat,
     print_json,
-    print_note,
+    print_record,
     print_rows,
     print_text,
     show_progress,
 )
+from riverbend.cli.request_decisions import DECISION_COMMANDS, author_option, study_option
 from riverbend.cli.request_views import (
-    describe_request,
     print_check,
     print_collaborator_note,
     print_dry_run,
@@ -42,37 +38,22 @@ from riverbend.cli.request_views import (
     print_request_state,
 )
 from riverbend.cli.sql_warnings import print_author_warnings, print_sql_warnings
-from riverbend.client.affordability import get_utc_date
-from riverbend.client.decisions import describe_outage
 from riverbend.client.models import Request, RequestSummary
 from riverbend.client.request_text import diff_requests, find_earlier_request
 from riverbend.client.synchronous import Client
-from riverbend.protocol.documents import DecisionKind
 from riverbend.protocol.hub_calls import RequestState
 from riverbend.system.errors import (
-    InvalidRequestError,
     NotFoundError,
-    PermissionDeniedError,
     RiverbendError,
-    UnavailableError,
 )
-from riverbend.system.text import escape_prose, parse_assignments
-from riverbend.views.formatting import SHORT_ID_LENGTH, format_amount
-from riverbend.views.terms import describe_terms
+from riverbend.system.text import parse_assignments
+from riverbend.views.formatting import SHORT_ID_LENGTH
 
 command = CommandGroup()
+for decision_command in DECISION_COMMANDS:
+    command.add_command(decision_command)
 
 file_argument = click.argument("path", type=Path, metavar="FILE", help="A request file.")
-request_ids_argument = click.argument(
-    "request_ids", nargs=-1, metavar="[REQUEST_ID]...", help="Ids, or unique prefixes of them."
-)
-author_option = click.option("--author", metavar="NAME", help="Only this researcher's requests.")
-all_option = click.option(
-    "--all", "select_all", is_flag=True, help="Every request that awaits your decision."
-)
-reason_option = click.option(
-    "--reason", default="", show_default=False, help="Shown to the request's author."
-)
 
 
 @command.command("check")
@@ -141,6 +122,7 @@ def _submit_and_print(
 @profile_option
 @click.option("--state", type=click.Choice(get_args(RequestState)), help="Only in this state.")
 @author_option
+@study_option
 @click.option(
     "--search", metavar="TEXT", help="A part of the title, author, study or ethics reference."
 )
@@ -151,6 +133,7 @@ def list_requests(
     profile: Path,
     state: RequestState | None,
     author: str | None,
+    study: str | None,
     search: str | None,
     inbox: bool,
     limit: int | None,
@@ -162,8 +145,9 @@ def list_requests(
         if inbox:
             summaries = client.list_inbox(author=author, search=search)
             summaries = [item for item in summaries if state in (None, item.state)]
+            summaries = [item for item in summaries if study in (None, item.study)]
         else:
-            filters = {"state": state, "author": author, "search": search}
+            filters = {"state": state, "author": author, "search": search, "study": study}
             summaries = fetch_pages(
                 client.list_requests, limit + 1, **filters, allow_omissions=note_omissions(client)
             )
@@ -189,11 +173,26 @@ def _print_summaries(summaries: list[RequestSummary], output_format: OutputForma
 @profile_option
 @format_option
 def show_request(request_id: str, profile: Path, output_format: OutputFormat) -> None:
-    """Show a request's exact code, what it releases, its cost and its decisions."""
-    with connect(profile) as client, show_progress("Calling the hub"):
-        request = client.get_request(request_id)
-        datasets, costs = client.list_datasets(request.datasets), client.list_run_costs(request.id)
-    print_request(request, datasets, costs, client.group, output_format)
+    """Show a request's exact code, what it releases, its cost, decisions and comments."""
+    with connect(profile) as client:
+        with show_progress("Calling the hub"):
+            request = client.get_request(request_id)
+        print_request(client, request, output_format)
+
+
+@command.command("comment")
+@request_id_argument
+@click.argument("text", help="At most 2,000 characters. Write nothing about a patient.")
+@profile_option
+@format_option
+def add_comment(request_id: str, text: str, profile: Path, output_format: OutputFormat) -> None:
+    """Ask or answer a question about a request. This decides nothing."""
+    with connect(profile) as client, show_progress("Waiting for the hub and a hospital"):
+        comment = client.add_comment(request_id, text)
+    if output_format == "table":
+        print_text(f"Your comment on request {comment.request_id[:SHORT_ID_LENGTH]} is saved.")
+    else:
+        print_record(msgspec.structs.asdict(comment), output_format)
 
 
 @command.command("diff")
@@ -257,188 +256,3 @@ def withdraw_request(request_id: str, profile: Path, output_format: OutputFormat
     with connect(profile) as client, show_progress("Calling the hub"):
         request = client.withdraw_request(request_id)
     print_request_state(request, output_format)
-
-
-@command.command("approve")
-@profile_option
-@request_ids_argument
-@all_option
-@author_option
-@yes_option
-@format_option
-def approve_requests(
-    profile: Path,
-    request_ids: Sequence[str],
-    select_all: bool,
-    author: str | None,
-    is_confirmed: bool,
-    output_format: OutputFormat,
-) -> None:
-    """Approve requests for your hospital's dataset."""
-    with connect(profile) as client:
-        selected = _select_requests(
-            client, "Approve", request_ids, select_all, author, is_confirmed
-        )
-        _confirm_cost(client, selected, is_confirmed)
-        _decide_requests(client, selected, "approve", "", select_all, output_format)
-
-
-@command.command("reject")
-@profile_option
-@request_ids_argument
-@reason_option
-@all_option
-@author_option
-@yes_option
-@format_option
-def reject_requests(
-    profile: Path,
-    request_ids: Sequence[str],
-    reason: str,
-    select_all: bool,
-    author: str | None,
-    is_confirmed: bool,
-    output_format: OutputFormat,
-) -> None:
-    """Reject requests. A rejection is final."""
-    with connect(profile) as client:
-        selected = _select_requests(client, "Reject", request_ids, select_all, author, is_confirmed)
-        _decide_requests(client, selected, "reject", reason, select_all, output_format)
-
-
-@command.command("revoke")
-@click.argument(
-    "request_ids",
-    nargs=-1,
-    required=True,
-    metavar="REQUEST_ID...",
-    help="Ids, or unique prefixes of them.",
-)
-@profile_option
-@reason_option
-@yes_option
-@format_option
-def revoke_requests(
-    request_ids: Sequence[str],
-    profile: Path,
-    reason: str,
-    is_confirmed: bool,
-    output_format: OutputFormat,
-) -> None:
-    """Exclude your hospital's dataset from all further runs of requests."""
-    with connect(profile) as client:
-        if is_interactive() and not is_confirmed:
-            _confirm_rejections(client, request_ids)
-        _decide_requests(client, request_ids, "revoke", reason, False, output_format)
-
-
-def _select_requests(
-    client: Client,
-    action: str,
-    request_ids: Sequence[str],
-    select_all: bool,
-    author: str | None,
-    is_confirmed: bool,
-) -> Sequence[str]:
-    """Return the ids to decide. A request that arrives after the confirmation is not among them."""
-    if bool(request_ids) == select_all or (author and not select_all):
-        raise InvalidRequestError("give either request ids, or --all with an optional --author")
-    if request_ids:
-        return request_ids
-    with show_progress("Calling the hub"):
-        summaries = client.list_inbox(author=author)
-    for item in summaries:
-        print_note(f"{item.id[:SHORT_ID_LENGTH]}  {item.author}  {escape_prose(item.title)}")
-    if summaries:
-        total_epsilon = sum(item.epsilon * item.max_runs for item in summaries)
-        question = f"{action} these {len(summaries)}, which can spend epsilon {total_epsilon:f}?"
-        if count := sum(item.is_library for item in summaries):
-            question = f"Every researcher can spend that of {count} of them again. {question}"
-        require_confirmation(question, is_confirmed)
-    return [summary.id for summary in summaries]
-
-
-def _fetch_requests(client: Client, request_ids: Sequence[str]) -> list[Request]:
-    """Skip an invalid id, which the decision itself reports."""
-    requests = []
-    with show_progress("Calling the hub"):
-        for request_id in request_ids:
-            with contextlib.suppress(InvalidRequestError, NotFoundError, PermissionDeniedError):
-                requests.append(client.get_request(request_id))
-    return requests
-
-
-def _confirm_cost(client: Client, request_ids: Sequence[str], is_confirmed: bool) -> None:
-    """Print what an approval can cost. At a terminal, ask before one that can cost much."""
-    requests = [item for item in _fetch_requests(client, request_ids) if item.state == "pending"]
-    if not requests or client.role != "data_owner":
-        return
-    for request in requests:
-        for paragraph in describe_terms(request.document.draft):
-            print_note(f"{request.id[:SHORT_ID_LENGTH]}: {paragraph}")
-    try:
-        with show_progress("Reading the budget"):
-            previews = client.preview_approval(requests)
-    except UnavailableError:
-        raise UnavailableError(f"nothing was approved. {describe_outage(client.group)}") from None
-    for preview in previews:
-        budget = preview.spending.budget
-        print_note(
-            f"This can cost {budget.dataset} up to {format_amount(preview.charge)} "
-            f"{preview.describe_available()}."
-        )
-        print_note("\n".join(preview.list_remarks(get_utc_date())))
-    if is_interactive() and any(preview.needs_confirmation for preview in previews):
-        require_confirmation("That is over a tenth of what is left. Approve?", is_confirmed)
-
-
-def _confirm_rejections(client: Client, request_ids: Sequence[str]) -> None:
-    """Ask before a revocation that acts as a rejection. A revocation does not need the hub."""
-    with contextlib.suppress(UnavailableError):
-        requests = _fetch_requests(client, request_ids)
-        if ids := [item.id[:SHORT_ID_LENGTH] for item in requests if item.state == "pending"]:
-            question = f"Still pending: {', '.join(ids)}. Reject for every hospital?"
-            require_confirmation(question, is_confirmed=False)
-
-
-def _decide_requests(
-    client: Client,
-    request_ids: Sequence[str],
-    kind: DecisionKind,
-    reason: str,
-    is_bulk: bool,
-    output_format: OutputFormat,
-) -> None:
-    """Decide each request. One failure does not keep the others from being decided."""
-    from riverbend.client.bulk_decisions import decide_requests
-
-    if len(request_ids) == 1 and not is_bulk:
-        with show_progress("Waiting for the hospital and the hub"):
-            outcome = client.decide_request(request_ids[0], kind, reason)
-        request = outcome.get_request()
-        _print_remark(request.id, outcome.remark)
-        print_request_state(request, output_format)
-        return
-    with show_progress("Deciding requests") as on_progress:
-
-        def report_count(completed_count: int) -> None:
-            on_progress("Deciding requests", completed_count, len(request_ids))
-
-        outcomes = client.run_coroutine(
-            decide_requests(client.asynchronous, request_ids, kind, reason, report_count)
-        )
-    decided = [outcome.get_request() for outcome in outcomes.values() if not outcome.error_type]
-    rows = list(map(describe_request, decided))
-    print_rows(rows, ["id", "state", "author", "title"], output_format)
-    for request_id, outcome in outcomes.items():
-        _print_remark(request_id, outcome.remark)
-    if error_types := [outcome.error_type for outcome in outcomes.values() if outcome.error_type]:
-        subject = f"{len(error_types)} of {len(outcomes)} decisions"
-        if UnavailableError in error_types:
-            raise UnavailableError(f"{subject} are not confirmed; see above for what took effect")
-        raise error_types[-1](f"{subject} did not succeed")
-
-
-def _print_remark(request_id: str, remark: str) -> None:
-    if remark:
-        print_note(f"{request_id[:SHORT_ID_LENGTH]}: {escape_prose(remark)}")

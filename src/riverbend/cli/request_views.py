@@ -11,18 +11,23 @@ from riverbend.cli.output import (
     print_json,
     print_note,
     print_record,
+    print_rows,
     print_text,
+    show_progress,
 )
-from riverbend.client.affordability import RunCost, describe_charges
+from riverbend.client.affordability import describe_charges
+from riverbend.client.comments import CommentThread
 from riverbend.client.model_checks import describe_model, estimate_run_errors
 from riverbend.client.models import Dataset, Request
 from riverbend.client.reviews import review_request
+from riverbend.client.synchronous import Client
 from riverbend.model.request_file import ALL_RESEARCHERS
 from riverbend.system.text import escape_prose
-from riverbend.views.blocks import Code, Fields, Section
+from riverbend.views.blocks import Block, Code, Fields, Section
 from riverbend.views.formatting import Table
 from riverbend.views.requests import build_noise_section, describe_cost, list_declarations
 from riverbend.views.results import format_result_csv
+from riverbend.views.terminal import format_blocks
 from riverbend.views.terms import describe_terms
 
 if TYPE_CHECKING:
@@ -75,18 +80,49 @@ def print_collaborator_note(request: Request) -> None:
         )
 
 
-def print_request(
-    request: Request,
-    datasets: list[Dataset],
-    costs: list[RunCost],
-    hospital: str,
-    output_format: OutputFormat,
-) -> None:
+def print_request(client: Client, request: Request, output_format: OutputFormat) -> None:
     """Print all that a data owner needs for a decision."""
-    review = review_request(request, datasets, hospital)
-    if output_format != "table":
-        print_record(describe_request(request) | review._asdict(), output_format)
-        return
+    if output_format == "table":
+        print_text(format_requests(client, [request]))
+    else:
+        print_record(_describe_reviews(client, [request])[0], output_format)
+
+
+def print_requests(client: Client, requests: list[Request], output_format: OutputFormat) -> None:
+    """Print each of requests as print_request does, but as one list."""
+    if output_format == "table":
+        print_text(format_requests(client, requests))
+    else:
+        records = _describe_reviews(client, requests)
+        print_rows(records, list(records[0]) if records else ["id"], output_format)
+
+
+def _describe_reviews(client: Client, requests: list[Request]) -> list[dict[str, object]]:
+    threads = client.load_comment_threads(requests)
+    return [
+        describe_request(item)
+        | review_request(item, client.list_datasets(item.datasets), client.group)._asdict()
+        | threads[item.id]._asdict()
+        for item in requests
+    ]
+
+
+def format_requests(client: Client, requests: list[Request]) -> str:
+    """Return the text of each request's review."""
+    with show_progress("Calling the hub"):
+        threads = client.load_comment_threads(requests)
+        reviews = [_list_review_blocks(client, item, threads[item.id]) for item in requests]
+    return "\n\n".join(map(format_blocks, reviews))
+
+
+def _list_review_blocks(client: Client, request: Request, thread: CommentThread) -> list[Block]:
+    datasets, costs = client.list_datasets(request.datasets), client.list_run_costs(request.id)
+    review = review_request(request, datasets, client.group)
+    comments = [
+        f"{item.author}{item.hospital and f' of {item.hospital}'}, "
+        f"{item.received_at:%Y-%m-%d %H:%M} UTC: {escape_prose(item.text)}"
+        for item in thread.comments
+    ]
     draft, release = request.document.draft, request.document.release
     record = {
         "id": request.id,
@@ -113,19 +149,18 @@ def print_request(
         | msgspec.structs.asdict(item)
         for name, item in request.decisions.items()
     ]
-    print_blocks(
-        [
-            Fields(record),
-            Section("What an approval permits", describe_terms(draft)),
-            Code("SQL", request.sql),
-            Section("Declarations", list_declarations(draft.statistic)),
-            Section("Release", review.summary),
-            *(Section(heading, lines) for heading, lines in review.codes.items()),
-            build_noise_section(estimate_run_errors(draft, release)),
-            Section("Warnings", review.warnings),
-            Table(rows, ["dataset", "budget_remaining", "decision", "data_owner", "reason"]),
-        ]
-    )
+    return [
+        Fields(record),
+        Section("What an approval permits", describe_terms(draft)),
+        Code("SQL", request.sql),
+        Section("Declarations", list_declarations(draft.statistic)),
+        Section("Release", review.summary),
+        *(Section(heading, lines) for heading, lines in review.codes.items()),
+        build_noise_section(estimate_run_errors(draft, release)),
+        Section("Warnings", review.warnings),
+        Table(rows, ["dataset", "budget_remaining", "decision", "data_owner", "reason"]),
+        Section("Comments", [*filter(None, [thread.omission_warning]), *comments]),
+    ]
 
 
 def describe_check(check: "RequestCheck") -> dict[str, object]:

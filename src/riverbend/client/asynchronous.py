@@ -1,12 +1,13 @@
 """The asynchronous client."""
 
 from riverbend.client.accuracy import AccuracyClient
-from riverbend.client.data_owner import DataOwnerClient
+from riverbend.client.comments import CommentClient
 from riverbend.client.fitting import FittingClient
 from riverbend.client.library import LibraryClient
 from riverbend.client.operator import OperatorClient
 from riverbend.client.row_histograms import RowHistogramClient
 from riverbend.client.studies import StudyClient
+from riverbend.client.study_reviews import StudyReviewClient
 
 
 class AsyncClient(
@@ -15,7 +16,8 @@ class AsyncClient(
     FittingClient,
     LibraryClient,
     StudyClient,
-    DataOwnerClient,
+    StudyReviewClient,
+    CommentClient,
     OperatorClient,
 ):
     """Every call of every role. Use it as an async context manager, on one event loop."""

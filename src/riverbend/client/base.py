@@ -39,6 +39,7 @@ WAIT_HEDGE_SECONDS = hub_calls.MAX_WAIT_SECONDS + WAIT_MARGIN_SECONDS
 ID_LENGTHS = {"request": 64, "run": 32}
 _ID_PATTERN = re.compile(r"[0-9a-f]{1,64}")
 _MAX_CACHED_REQUESTS = 256
+_MAX_STUDY_LENGTH = 200
 # Each has a connection of its own.
 _MAX_CONCURRENT_NODE_CALLS = 48
 _StatusCall = hub_calls.GetRequestStatus | hub_calls.GetRunStatus
@@ -287,6 +288,7 @@ class BaseClient:
         author: str | None = None,
         decision: hub_calls.DecisionState | None = None,
         search: str | None = None,
+        study: str | None = None,
         before: str | None = None,
         limit: int = 1000,
         allow_omissions: bool = False,
@@ -296,14 +298,17 @@ class BaseClient:
         decision selects by the decision of the profile's hospital, so that state="pending" and
         decision="pending" are a data owner's inbox. before is the last id of the previous page.
         search is a part of the author's name or of the title, in any case, or an id's prefix.
+        study must equal the request's.
         allow_omissions accepts a list without what only list_absent_hospitals can return.
         """
         check_count(limit, "limit", hub_calls.MAX_PAGE_SIZE)
+        if study is not None:
+            check_count(len(study), "the length of study", _MAX_STUDY_LENGTH)
         author = author and author.lower()
         before = before and await self.resolve_id("request", before)
         rows = await self.call_hub(
             hub_calls.ListRequests(
-                state, author, decision, before, limit, search, None, allow_omissions
+                state, author, decision, before, limit, search, None, allow_omissions, study
             )
         )
         return models.ModelList(map(models.build_request_summary, rows))

@@ -1,4 +1,4 @@
-"""A data owner's inbox, the review of several requests, and decisions."""
+"""A data owner's inbox, the review of a study or of several requests, and decisions."""
 
 import asyncio
 from collections.abc import Sequence
@@ -7,11 +7,10 @@ from urllib.parse import urlencode
 
 from aiohttp import web
 
-from riverbend.client import bulk_decisions
 from riverbend.client.decisions import STATES_BY_KIND
 from riverbend.client.forecasts import build_preview
-from riverbend.client.models import Request
-from riverbend.console.pages import PAGE_SIZE, Notice, Page
+from riverbend.client.models import Request, RequestSummary
+from riverbend.console.pages import PAGE_SIZE, Notice, Page, find_return_path
 from riverbend.console.requests import load_reviews
 from riverbend.protocol.documents import DecisionKind
 from riverbend.protocol.hub_calls import MAX_PAGE_SIZE
@@ -53,14 +52,42 @@ async def show_inbox(request: web.Request) -> web.Response:
         item.id: build_preview(spendings[str(item.dataset)], [runs], [])
         for item, runs in zip(rows, await client.list_unused_runs(rows), strict=True)
     }
+    studies: dict[str, list[RequestSummary]] = {}
+    for item in sorted(summaries, key=lambda item: item.submitted_at):
+        if item.study:
+            studies.setdefault(item.study, []).append(item)
     return page.render_template(
         "inbox",
+        studies=list(studies.items())[:PAGE_SIZE],
         summaries=summaries,
         match_count=match_count,
         selected_ids=selected_ids,
         previews=previews,
         budgets={item.dataset: item for item in budgets},
         is_full=match_count == MAX_PAGE_SIZE,
+    )
+
+
+@routes.get("/study")
+async def review_study(request: web.Request) -> web.Response:
+    """Show the code of a study's waiting requests, and the approvals that can be revoked."""
+    page = Page(request)
+    client = page.client
+    study = await client.get_study(request.query.get("name", ""))
+    requests = await asyncio.gather(*(client.get_request(s.id) for s in study.waiting[:PAGE_SIZE]))
+    reviews, threads, previews = await asyncio.gather(
+        load_reviews(page, requests),
+        client.load_comment_threads(requests),
+        client.preview_approval(requests),
+    )
+    return page.render_template(
+        "study",
+        study=study,
+        requests=requests,
+        reviews=reviews,
+        threads=threads,
+        previews=previews,
+        page_size=PAGE_SIZE,
     )
 
 
@@ -87,6 +114,7 @@ async def review_selection(request: web.Request) -> web.Response:
         skipped=[(item, obstacles[item.id]) for item in requests if obstacles[item.id]],
         datasets=datasets,
         reviews=await load_reviews(page, approvable),
+        threads=await page.client.load_comment_threads(approvable),
         previews=await page.client.preview_approval(approvable),
     )
 
@@ -109,13 +137,15 @@ async def decide_requests(request: web.Request) -> web.Response:
     page, form = Page(request), await request.post()
     action, request_ids = _read_selection(form)
     reason = str(form.get("reason", "")).replace("\r\n", "\n").strip()
+    # A study's form has one reason field, which is for a rejection.
+    reason = "" if action == "approve" else reason
     if action == "reject" and not reason:
         raise InvalidRequestError("A rejection needs a reason, which its author will see.")
     if action == "approve" and "confirmed" not in form and await _is_costly(page, request_ids):
         text = "Nothing was approved: this could take over a tenth of the budget that is left."
         query = urlencode({"action": action, "id": request_ids}, doseq=True)
         return page.build_redirect(f"review?{query}", Notice("warning", text))
-    outcomes = await bulk_decisions.decide_requests(page.client, request_ids, action, reason)
+    outcomes = await page.client.decide_requests(request_ids, action, reason)
     titles = {
         key: outcome.request.title if outcome.request else str(form.get(f"title:{key}", key))
         for key, outcome in outcomes.items()
@@ -131,7 +161,8 @@ async def decide_requests(request: web.Request) -> web.Response:
         return page.redirect_to_outcome("outcome", action=action, reason=reason, **values)
     subject = f"“{titles[request_ids[0]]}”" if len(titles) == 1 else f"{len(titles)} requests"
     notice = Notice("success", f"You {STATES_BY_KIND[action]} {subject}.")
-    return page.build_redirect("requests" if action == "revoke" else "inbox", notice)
+    default_path = "requests" if action == "revoke" else "inbox"
+    return page.build_redirect(find_return_path(form) or default_path, notice)
 
 
 async def _is_costly(page: Page, request_ids: Sequence[str]) -> bool:

@@ -4,7 +4,7 @@ import datetime
 import math
 import re
 import secrets
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any, Literal, NamedTuple, TypeVar
 from urllib.parse import urlencode
 
@@ -162,6 +162,10 @@ class Page:
         query = urlencode({name: value for name, value in arguments.items() if value})
         return f"{self.request.path}?{query}"
 
+    def build_return_path(self) -> str:
+        """Return the "return" field with which a form leads back to this page."""
+        return self.build_link().removeprefix(f"{self.console.root}/")
+
     def slice_rows(self, rows: Sequence[T]) -> tuple[Sequence[T], int, int]:
         """Return the rows that the "page" argument selects, its number, and the page count."""
         page_count = max(math.ceil(len(rows) / PAGE_SIZE), 1)
@@ -200,6 +204,12 @@ class Page:
         """Answer a form with a page that the browser's Back button can return to."""
         key = self.console.outcomes.add_value({"template": template} | values)
         return self.build_redirect(f"outcomes/{key}")
+
+
+def find_return_path(form: Mapping[str, object]) -> str | None:
+    """Return the "return" field of a form, if it is the path of a study."""
+    path = str(form.get("return", ""))
+    return path if re.fullmatch(r"study\?[!-~]*", path) else None
 
 
 def get_error_status(error: errors.RiverbendError) -> int:

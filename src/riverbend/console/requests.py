@@ -15,7 +15,7 @@ from riverbend.client.model_checks import estimate_needed_size, estimate_run_err
 from riverbend.client.models import Request, RequestSummary
 from riverbend.client.request_text import diff_requests, find_earlier_request
 from riverbend.client.reviews import Review, review_request
-from riverbend.console.pages import PAGE_SIZE, Page
+from riverbend.console.pages import PAGE_SIZE, Notice, Page, find_return_path
 from riverbend.model.statistic import describe_domain
 from riverbend.protocol.documents import get_owner
 from riverbend.protocol.hub_calls import RequestState
@@ -66,10 +66,11 @@ async def show_request(http_request: web.Request) -> web.Response:
     page = Page(http_request)
     client = page.client
     request = await client.get_request(http_request.match_info["id"])
-    costs, earlier, reviews = await asyncio.gather(
+    costs, earlier, reviews, threads = await asyncio.gather(
         client.list_run_costs(request.id),
         find_earlier_request(client, request),
         load_reviews(page, [request]),
+        client.load_comment_threads([request]),
     )
     draft, release = request.document.draft, request.document.release
     own_dataset = next((name for name in request.datasets if get_owner(name) == client.group), None)
@@ -86,6 +87,7 @@ async def show_request(http_request: web.Request) -> web.Response:
         request=request,
         draft=draft,
         review=reviews[request.id],
+        thread=threads[request.id],
         previews=previews,
         errors=estimate_run_errors(draft, release),
         cohort_size=estimate_needed_size(draft, release),
@@ -106,6 +108,15 @@ async def show_request(http_request: web.Request) -> web.Response:
         # A confirmation pays for one run, so a return to this address must not show it again.
         is_repeat_confirmed=form.pop("repeat", None) is not None,
     )
+
+
+@routes.post("/requests/{id}/comments")
+async def add_comment(request: web.Request) -> web.Response:
+    """Add a comment, and return to the page of its request or study."""
+    page, form = Page(request), await request.post()
+    comment = await page.client.add_comment(request.match_info["id"], str(form.get("text", "")))
+    path = find_return_path(form) or f"requests/{comment.request_id}"
+    return page.build_redirect(path, Notice("success", "Your comment is saved."))
 
 
 async def _describe_best_margins(page: Page, request: Request) -> str:

@@ -288,4 +288,5 @@ class GatewayApi:
             state.results.list_missing_run_ids(owner, limit),
             state.ballots.list_requests(owner, _MAX_VOTE_REQUEST_BYTES),
             sorted(state.ballots.blocked_sequences[owner]),
+            0 if owner in state.owners.removed_names else state.comments.head.sequence,
         )

@@ -166,6 +166,8 @@ class Listings:
         before = self.find_request(caller, call.before) if call.before else 2**62
         # This repeats the condition on own.state in a form that has an index.
         indexed_filter = _UNAPPROVED if call.decision in ("pending", "rejected", "revoked") else "1"
+        if call.is_own:
+            indexed_filter += " AND sequence IN (SELECT request FROM runners WHERE name = :name)"
         rows = self._query_known_decisions(
             "SELECT id, title, author, requests.state, epsilon, max_runs, run_count, dataset_count,"
             " (SELECT count(*) FROM decisions WHERE request = sequence AND state = 'approved'),"
@@ -176,7 +178,7 @@ class Listings:
             " LEFT JOIN decisions AS own ON own.request = sequence AND own.owner = :group"
             f" WHERE sequence < :last AND {_build_visibility_filter(caller, is_list=True)}"
             " AND (:state IS NULL OR requests.state = :state)"
-            " AND (:author IS NULL OR author = :author)"
+            " AND (:author IS NULL OR author = :author) AND (:study IS NULL OR study = :study)"
             f" AND (:decision IS NULL OR own.state = :decision) AND {indexed_filter}"
             " AND (:search IS NULL OR instr(lower(author || char(10) || title || char(10)"
             " || study || char(10) || ethics_reference), lower(:search))"

@@ -288,6 +288,7 @@ class Inbox(msgspec.Struct, array_like=True):
     # The fields of each VoteRequest, with the run encoded.
     vote_requests: list[tuple[int, bytes]] = []
     blocked_sequences: list[int] = []
+    comment_sequence: int = 0
 
 
 class ReadInbox(Call[Inbox], frozen=True):

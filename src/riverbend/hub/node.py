@@ -12,6 +12,7 @@ from riverbend.hub.admission import AdmissionControl
 from riverbend.hub.ballot_timer import BallotTimer
 from riverbend.hub.blobs.files import BlobFiles
 from riverbend.hub.blobs.joiners import check_joiner_space
+from riverbend.hub.comment_api import CommentApi
 from riverbend.hub.confirmations import OutcomeConfirmer
 from riverbend.hub.deadline_exchange import DeadlineExchange
 from riverbend.hub.deadlines import Deadlines
@@ -106,6 +107,8 @@ class HubNode(Node):
         )
         request_api = RequestApi(replica, state, commit)
         request_api.register_calls(self.service)
+        comment_api = CommentApi(state, self.credentials.verifier, request_api.prepare_read, commit)
+        comment_api.register_calls(self.service)
         NetworkApi(replica, state, commit, self.commit_revocations).register_calls(self.service)
         self._ballot_timer = BallotTimer(replica, state, self._proposer, commit, self.start_task)
         self.service.register(ReleaseRounds, ["researcher"], self._ballot_timer.release_rounds)

@@ -75,7 +75,7 @@ class RequestApi:
         register(ListCatalogs, _USER_ROLES, self._list_catalogs)
         register(hub_calls.GetIntegration, ["owner"], self._get_integration)
 
-    async def _prepare_read(self, caller: Identity) -> None:
+    async def prepare_read(self, caller: Identity) -> None:
         """Pass a read barrier, and refuse a user whose revocation the hub may have lost."""
         await self._read_barrier()
         if caller.role != "owner" and self._state.generations.find_access_error():
@@ -85,7 +85,7 @@ class RequestApi:
     async def _find_request(self, caller: Identity, request_id: str) -> int:
         is_known = self._replica.is_active and self._state.requests.find_state(request_id)
         if not is_known or self._state.generations.find_access_error():
-            await self._prepare_read(caller)
+            await self.prepare_read(caller)
         return self._listings.find_request(caller, request_id)
 
     async def _wait_until_certain(self, request_id: str) -> None:
@@ -102,7 +102,7 @@ class RequestApi:
                 return
 
     async def _submit_request(self, caller: Identity, call: hub_calls.SubmitRequest) -> None:
-        await self._prepare_read(caller)
+        await self.prepare_read(caller)
         state, payload = self._state, call.request.payload
         is_full = state.store.fetch_value("SELECT count(*) FROM catalogs") >= MAX_CATALOG_COUNT
         is_refused = is_full and decode(payload, RequestDocument).draft.catalog
@@ -114,7 +114,7 @@ class RequestApi:
         await self._commit_command(commands.AddRequest(call.request, get_unix_milliseconds()))
 
     async def _return_request(self, caller: Identity, call: hub_calls.ReturnRequest) -> None:
-        await self._prepare_read(caller)
+        await self.prepare_read(caller)
         if self._state.votes.has_record(compute_request_id(call.request.payload), caller.group):
             now = get_unix_milliseconds()
             await self._commit_command(commands.AddRequest(call.request, now, is_returned=True))
@@ -156,7 +156,7 @@ class RequestApi:
     async def _get_request_status(
         self, caller: Identity, call: hub_calls.GetRequestStatus
     ) -> hub_calls.RequestStatus:
-        await self._prepare_read(caller)
+        await self.prepare_read(caller)
         sequence = self._listings.find_request(caller, call.request_id)
         if call.wait and self._listings.get_request_status(sequence).state == "pending":
             await self.waiters.wait_for_key(call.request_id, hub_calls.MAX_WAIT_SECONDS)
@@ -174,14 +174,14 @@ class RequestApi:
     async def _get_request_state(self, caller: Identity, call: hub_calls.GetRequestState) -> object:
         await self._find_request(caller, call.request_id)
         if self._state.requests.find_state(call.request_id) == "pending":
-            await self._prepare_read(caller)
+            await self.prepare_read(caller)
             await self._wait_until_certain(call.request_id)
         return self._state.requests.find_state(call.request_id)
 
     async def _list_requests(
         self, caller: Identity, call: hub_calls.ListRequests
     ) -> list[hub_calls.RequestRow]:
-        await self._prepare_read(caller)
+        await self.prepare_read(caller)
         rows = self._listings.list_requests(caller, call)
         if not self._state.votes.tentative_outcomes:
             return rows
@@ -193,29 +193,29 @@ class RequestApi:
     async def _list_approvals(
         self, caller: Identity, call: hub_calls.ListApprovals
     ) -> list[hub_calls.ApprovalRow]:
-        await self._prepare_read(caller)
+        await self.prepare_read(caller)
         return self._listings.list_approvals(caller, call.before)
 
     async def _list_absent_owners(
         self, caller: Identity, _call: hub_calls.ListAbsentOwners
     ) -> list[str]:
-        await self._prepare_read(caller)
+        await self.prepare_read(caller)
         return self._state.generations.list_lost_members()
 
     async def _resolve_id(self, caller: Identity, call: hub_calls.ResolveId) -> str:
-        await self._prepare_read(caller)
+        await self.prepare_read(caller)
         return self._listings.resolve_id(caller, call)
 
     async def _list_datasets(
         self, caller: Identity, call: hub_calls.ListDatasets
     ) -> list[msgspec.Raw]:
-        await self._prepare_read(caller)
+        await self.prepare_read(caller)
         return self._listings.list_datasets(call.datasets, call.allows_omissions, caller)
 
     async def _list_catalogs(self, caller: Identity, call: ListCatalogs) -> list[CatalogRow]:
         is_admitted = self._replica.is_active and call.run_id in self._state.runs.running
         if not is_admitted or call.request_id or self._state.generations.find_access_error():
-            await self._prepare_read(caller)
+            await self.prepare_read(caller)
         if call.request_id is None:
             return self._listings.list_catalogs(caller, call)
         self._listings.find_request(caller, call.request_id)
@@ -230,7 +230,7 @@ class RequestApi:
     async def _get_integration(
         self, caller: Identity, call: hub_calls.GetIntegration
     ) -> hub_calls.Integration:
-        await self._prepare_read(caller)
+        await self.prepare_read(caller)
         sequence = self._listings.find_request(caller, call.request_id)
         await self._wait_until_certain(call.request_id)
         status = self._listings.get_request_status(sequence)

@@ -4,7 +4,7 @@ import apsw
 
 from riverbend.hub.state.machine import HubState
 from riverbend.migrations.format5.hub.machine import HubState as Format5State
-from riverbend.migrations.hub_schema import BALLOT_TABLES
+from riverbend.migrations.hub_schema import BALLOT_TABLES, COMMENT_TABLES
 from riverbend.privacy.limits import RequestPrices
 
 
@@ -14,7 +14,7 @@ def convert_tables(old: Format5State, database: apsw.Connection, _epoch: int) ->
     old.runs.compact_answers()
     old.runs.save_changes()
     old.flush()
-    database.execute(f"DROP TABLE reserved_runs; {BALLOT_TABLES}")
+    database.execute(f"DROP TABLE reserved_runs; {BALLOT_TABLES} {COMMENT_TABLES}")
     new = HubState()
     new.open(database)
     for run in new.runs.running.values():

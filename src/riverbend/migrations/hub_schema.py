@@ -6,6 +6,16 @@ CREATE TABLE prices (run_id TEXT PRIMARY KEY, record BLOB) WITHOUT ROWID;
 -- record is a Ballot.
 CREATE TABLE ballots (run_id TEXT PRIMARY KEY, record BLOB) WITHOUT ROWID;
 """
+COMMENT_TABLES = """
+-- record is a CommentRecord. A request's has no author. A hospital's copy sets confirmation_number.
+CREATE TABLE comments (
+    sequence INTEGER PRIMARY KEY, chain_hash BLOB, id TEXT NOT NULL UNIQUE, request INTEGER,
+    author TEXT, received_at INTEGER, confirmation_number INTEGER, record BLOB
+);
+CREATE INDEX comments_by_request ON comments (request, received_at);
+CREATE INDEX comments_by_confirmation ON comments (confirmation_number);
+CREATE INDEX runners_by_name ON runners (name);
+"""
 TABLES = (
     """
 CREATE TABLE stores (name TEXT PRIMARY KEY, record BLOB) WITHOUT ROWID;
@@ -91,4 +101,5 @@ CREATE TABLE missing_partials (owner TEXT, run_id TEXT, PRIMARY KEY (owner, run_
 CREATE INDEX missing_partials_by_run ON missing_partials (run_id);
 """
     + BALLOT_TABLES
+    + COMMENT_TABLES
 )

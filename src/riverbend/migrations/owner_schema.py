@@ -60,9 +60,17 @@ CREATE TABLE exclusion_lists (
 ) WITHOUT ROWID;
 CREATE TABLE exclusion_parts (dataset TEXT, id TEXT, tokens BLOB, PRIMARY KEY (dataset, id));
 """
+COMMENT_TABLES = """
+-- record is a CommentRecord. sequence and head are those of the CopyPage that brought it.
+CREATE TABLE comment_copies (
+    row_id INTEGER PRIMARY KEY, id TEXT NOT NULL UNIQUE, sequence INTEGER, head BLOB, kind TEXT,
+    record BLOB
+);
+"""
 TABLES = (
     "CREATE TABLE ledger (position INTEGER PRIMARY KEY, record BLOB);"
     + _DERIVED_TABLES
     + _SIDE_TABLES
     + EXCLUSION_TABLES
+    + COMMENT_TABLES
 )

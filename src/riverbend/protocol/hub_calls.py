@@ -206,6 +206,10 @@ class ListRequests(Call[list[RequestRow]], frozen=True):
     datasets: list[Name] | None = None
     # As in ListRuns.
     allows_omissions: bool = False
+    # Only the requests with exactly this study are listed.
+    study: Name | None = None
+    # Only those of which the caller is the author or a named collaborator.
+    is_own: bool = False
 
 
 class ApprovalRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -512,6 +516,8 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
     vote_requests: list[VoteRequest] = []
     # The OpenRun.sequence of each run that the owner must not debit until a later reply omits it.
     blocked_sequences: list[Count] = []
+    # That of the latest record in the chain of protocol/comments.py.
+    comment_sequence: Count = 0
 
 
 class PullWork(Call[Work | None], frozen=True):

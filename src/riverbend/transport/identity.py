@@ -48,9 +48,10 @@ DocumentKind = Literal[
     "closure_root",
     "membership",
     "catalog",
+    "comment",
 ]
 
-# The role that may sign each kind of document.
+# The role that may sign each kind of document. A data owner may also sign a comment.
 _SIGNER_ROLES: dict[DocumentKind, Role] = {
     "request": "researcher",
     "run": "researcher",
@@ -63,6 +64,7 @@ _SIGNER_ROLES: dict[DocumentKind, Role] = {
     "closure_root": "hub",
     "membership": "admin",
     "catalog": "researcher",
+    "comment": "researcher",
 }
 _CONTEXTS = {kind: f"riverbend/1/{kind}\0".encode() for kind in _SIGNER_ROLES}
 _SIGNATURE_BYTES = 64
@@ -266,7 +268,7 @@ def _read_serial_numbers(pem: bytes) -> list[str]:
 
 def check_signature(kind: DocumentKind, signed: Signed, signer: Identity) -> None:
     """Check the role and signature of signer, which is the verified signed.certificate."""
-    if signer.role != _SIGNER_ROLES[kind]:
+    if signer.role != _SIGNER_ROLES[kind] and (kind, signer.role) != ("comment", "data_owner"):
         raise PermissionDeniedError(f"role {signer.role} of {signer.name} cannot sign a {kind}")
     message, signature = _CONTEXTS[kind] + signed.payload, signed.signature
     if kind == "closure" and (path := signature[_SIGNATURE_BYTES:]):

@@ -30,7 +30,13 @@ function saveSelection() {
   history.replaceState(selection, "");
 }
 
+// A comment leads to a new history entry of the same page, which takes over the selection.
+const CARRIED_SELECTION_KEY = "carried-selection";
+
 function restoreSelection() {
+  const carried = sessionStorage.getItem(CARRIED_SELECTION_KEY);
+  sessionStorage.removeItem(CARRIED_SELECTION_KEY);
+  if (carried) history.replaceState(JSON.parse(carried), "");
   for (const box of listSelectionBoxes()) box.checked = history.state?.[box.value] ?? box.checked;
   for (const box of listRunBoxes()) {
     box.checked = history.state?.[box.name] ?? box.checked;
@@ -57,12 +63,12 @@ async function submitAfterTotals(button) {
 
 async function replaceTotals(form) {
   const parts = [...document.querySelectorAll("[data-follows-selection]")];
-  if (!parts.length) return;
+  if (!form.querySelector("[data-follows-selection]")) return;
   const query = new URLSearchParams({ action: form.querySelector("[name=action]").value });
   for (const id of new FormData(form).getAll("id")) query.append("id", id);
   latestTotalsQuery = query;
   for (const part of parts) part.hidden = true;
-  const page = query.has("id") && (await fetchPage(`${location.pathname}?${query}`));
+  const page = query.has("id") && (await fetchPage(`review?${query}`));
   if (!page || query !== latestTotalsQuery) return;
   // Without the hub, the review is another page.
   if (!page.getElementById(parts[0].id)) return location.reload();
@@ -149,7 +155,9 @@ async function pollPage() {
     const page = await fetchPage(location.href);
     if (!page) continue;
     const main = page.querySelector("main");
-    if (main.innerHTML !== previousHtml) {
+    // A new page would discard a comment that is being written.
+    const isEditing = [...document.querySelectorAll("textarea")].some((field) => field.value !== field.defaultValue);
+    if (main.innerHTML !== previousHtml && !isEditing) {
       previousHtml = main.innerHTML;
       document.querySelector("main").replaceWith(main);
       document.querySelector(".notices [role=status]")?.remove();
@@ -184,7 +192,8 @@ document.addEventListener("click", (event) => {
 });
 
 // A download does not leave the page, so nothing would clear the flag.
-document.addEventListener("submit", ({ submitter }) => {
+document.addEventListener("submit", ({ submitter, target }) => {
+  if (target.matches("[data-carries-selection]")) sessionStorage.setItem(CARRIED_SELECTION_KEY, JSON.stringify(history.state));
   if (submitter && !submitter.matches("[data-download]")) submitter.setAttribute("aria-busy", "true");
 });
 

@@ -282,6 +282,7 @@ class PullStreams:
                 for number, signed in inbox.vote_requests
             ],
             blocked_sequences=inbox.blocked_sequences,
+            comment_sequence=inbox.comment_sequence,
         )
 
 

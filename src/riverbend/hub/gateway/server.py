@@ -30,7 +30,7 @@ from riverbend.model.request_file import validate_draft
 from riverbend.model.statistic import check_count
 from riverbend.node.base import get_unix_milliseconds
 from riverbend.node.service import Service, limit_connection
-from riverbend.protocol import ballots, calls, catalogs, hub_calls, uploads
+from riverbend.protocol import ballots, calls, catalogs, comments, hub_calls, uploads
 from riverbend.protocol.documents import (
     MAX_RUN_BYTES,
     RequestDocument,
@@ -42,7 +42,7 @@ from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, 
 from riverbend.transport.identity import ROLES, Credentials, DocumentKind, Identity, check_signature
 from riverbend.transport.rpc import Connection
 
-_LOG_CALL_MODULES = (hub_calls.__name__, catalogs.__name__, ballots.__name__, uploads.__name__)
+_LOG_CALL_MODULES = [item.__name__ for item in (hub_calls, catalogs, comments, ballots, uploads)]
 _PUBLIC_CALL_TYPES = [
     call_type
     for call_type in calls.Call.__subclasses__()

@@ -7,6 +7,7 @@ from riverbend.hub.state.run import ClockReading, Run, decode_deliveries
 from riverbend.node.store import Command, StoreRevocations
 from riverbend.privacy.limits import PriceTerms
 from riverbend.protocol.ballots import Vote
+from riverbend.protocol.comments import CommentRecord
 from riverbend.protocol.documents import RunDocument, get_owner
 from riverbend.protocol.encoding import Count, Name, Signed, decode_union, encode
 from riverbend.protocol.fits import is_counted_run
@@ -344,6 +345,30 @@ class ReopenRun(FencedCommand, frozen=True):
     run: Signed | None = None
 
 
+class StoreComment(Command, frozen=True):
+    """Append a signed CommentDocument. received_at is in Unix milliseconds."""
+
+    comment: Signed
+    received_at: Count
+
+
+class MergeComments(Command, frozen=True):
+    """Apply the verified records of owner's ReturnComments."""
+
+    owner: Name
+    session: Count
+    records: list[CommentRecord]
+
+
+class ConfirmComments(Command, frozen=True):
+    """Note that owner has committed its copies of the comments up to sequence."""
+
+    owner: Name
+    session: Count
+    sequence: Count
+
+
+CommentCommand = StoreComment | MergeComments | ConfirmComments
 RecoveryCommand = EndSyncWindow | MergeNetworkRecords | ReopenRun | DropBlob
 HubCommand = (
     ApplyBatch
@@ -361,5 +386,6 @@ HubCommand = (
     | StoreMembership
     | StoreCatalog
     | StoreRevocations
+    | CommentCommand
     | RecoveryCommand
 )

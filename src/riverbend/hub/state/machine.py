@@ -11,6 +11,7 @@ from riverbend.hub.state import commands
 from riverbend.hub.state.attempts import AttemptTable
 from riverbend.hub.state.ballots import Ballot, BallotTable
 from riverbend.hub.state.blobs import BlobTable
+from riverbend.hub.state.comments import CommentTable
 from riverbend.hub.state.durability import clear_durable_changes, is_catalog_durable
 from riverbend.hub.state.owners import OwnerRecord, OwnerTable
 from riverbend.hub.state.prices import PriceTable
@@ -114,6 +115,7 @@ class HubState:
         self.receipts = ReceiptTable(store, self.blobs)
         self.requests = RequestTable(store)
         self.attempts = AttemptTable(store)
+        self.comments = CommentTable(store, self.owners, self._add_request, notify_owner)
         self.votes = VoteTable(store, self.owners, self.on_request_change, notify_owner)
         self.runs = RunTable(store, self._handle_run_change)
         self.prices = PriceTable(store, self.owners, self.requests, self.runs)
@@ -217,6 +219,8 @@ class HubState:
                 self._store_membership(command)
             case commands.StoreCatalog():
                 self.owners.publish_catalog(command.catalog, command.signer)
+            case commands.StoreComment() | commands.MergeComments() | commands.ConfirmComments():
+                self.comments.apply_command(command)
             case StoreRevocations():
                 self._store_revocations(command.revocations)
                 self.generations.resolve_removals()

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from riverbend.consensus.replica import Replica
 from riverbend.node.base import commit_command, get_unix_milliseconds, record_command
 from riverbend.owner.compute.driver import ComputeDriver
+from riverbend.owner.leader.comments import CommentSync
 from riverbend.owner.leader.cost_reports import CostReporter
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.hub_link import HubLink
@@ -84,6 +85,8 @@ class HubSession:
         """Return why a restore of the hub or of this hospital could now lose data."""
         if self._session is None:
             return ["the leader has no session with the hub"]
+        if self._is_synced and self._comments.is_catching_up:
+            return ["comments are being fetched from the hub"]
         if self._is_synced:
             problem = "closures and partials are being fetched from the hub"
             return [] if self._fetcher.has_caught_up else [problem]
@@ -135,9 +138,12 @@ class HubSession:
             *(self._runs.reuser, self._reports.add_vote, self._reports.request_heartbeat),
             *(self._runs.explain_result, self._runs.find_unconfirmed_reason, self._get_latest_day),
         )
+        self._comments = CommentSync(state, self._replica, link, session.number, self._session_id)
         self._pulls = PullStream(link, session.number, version, self._handle_work)
         self._pulls.start_pulls()
         link.tasks.create_task(self._reports.send_reports())
+        if session.copy_state != "confirmed":
+            await self._comments.return_comments()
         await self._sync.return_records(self._reports.allow_receipts)
         await self._reports.is_complete.wait()
         if not state.ledger.is_confirmed:
@@ -170,6 +176,7 @@ class HubSession:
             self._is_vetoing = True
             self._link.tasks.create_task(self._veto_requests(work.cancellations))
         self._fetcher.return_partials(work.missing_run_ids)
+        self._comments.start_fetch(work.comment_sequence)
         self._queue.resume_work()
 
     async def _store_network_records(self, records: NetworkRecords) -> None:

@@ -12,6 +12,7 @@ from riverbend.node.store import Command, StoreRevocations
 from riverbend.owner.state.publications import Publication
 from riverbend.protocol import ledger
 from riverbend.protocol.closures import RunRecord
+from riverbend.protocol.comments import CopyPage
 from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import Count, Name, Signed
 from riverbend.protocol.exclusion_calls import AddExclusionPart, ConfirmExclusions
@@ -46,6 +47,13 @@ class StoreNetworkRecords(Command, frozen=True):
     """Replace the copy that this hospital keeps for the hub."""
 
     records: NetworkRecords
+
+
+class KeepComments(Command, frozen=True):
+    """Add to the copies that this hospital keeps for the hub."""
+
+    session_id: bytes
+    page: CopyPage
 
 
 class CallCommand(RecordedCommand, frozen=True):
@@ -338,7 +346,7 @@ RecoveryCommand = AdoptRecords | DiscardRecords | RepeatRecords | ConfirmLedger 
 _TimeCommand = OpenYear | AdvanceClock | RewindClock | SetDay
 _GovernanceCommand = Change | Decide | Veto | Integrate | AbandonPublication | _TimeCommand
 _RunCommand = Hold | Resume | Settle | RecordLostVerdicts | DebitBatch | RaiseSlot
-_SessionCommand = StartSession | StoreRevocations | StoreNetworkRecords | KeepRequest
+_SessionCommand = StartSession | StoreRevocations | StoreNetworkRecords | KeepRequest | KeepComments
 OwnerCommand = (
     _GovernanceCommand | _RunCommand | _SessionCommand | RecoveryCommand | ChangeExclusions
 )

@@ -7,6 +7,7 @@ from riverbend.node.store import Store, StoreRevocations
 from riverbend.owner.state import commands
 from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.changes import Changes
+from riverbend.owner.state.comments import CommentCopies
 from riverbend.owner.state.debits import Debits
 from riverbend.owner.state.exclusions import Exclusions
 from riverbend.owner.state.governance import Governance
@@ -62,6 +63,7 @@ class OwnerState:
         self.changes = Changes(store, *parts)
         self.exclusions = Exclusions(store, self.ledger)
         self.kept_requests = KeptRequests(store, self.ledger)
+        self.comments = CommentCopies(store)
         self.release = ReleaseRule(*parts, self.debits)
         self.recovery = Recovery(
             store, *parts, self.debits, self.changes, self.exclusions, self._load_parts
@@ -165,6 +167,9 @@ class OwnerState:
                 self.store.set_setting("network_records", encode(command.records))
             case commands.KeepRequest():
                 self.kept_requests.add_request(command.request)
+            case commands.KeepComments():
+                self.check_session(command.session_id)
+                self.comments.add_page(command.page)
             case commands.AdoptRecords() | commands.DiscardRecords():
                 self.recovery.apply_command(command)
             case commands.RepeatRecords() | commands.ConfirmLedger() | commands.FinishFetch():
