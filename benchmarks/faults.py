@@ -4,7 +4,6 @@ import collections
 import contextlib
 import itertools
 import os
-import shutil
 import signal
 import threading
 import time
@@ -140,7 +139,9 @@ class Fault:
         for config in configs:
             for path in Path(config.witness_directory).iterdir():
                 path.unlink()
-            shutil.rmtree(config.verification_directory, ignore_errors=True)
+            # These records name the boot in which a snapshot was hashed.
+            for path in config.snapshot_directory.glob("*"):
+                (config.verification_directory / path.name).unlink(missing_ok=True)
         time.sleep(max(0, end_time - _KILL_SECONDS - time.monotonic()))
         self._cluster.stop(*self.node_names, force=True)
         for config in configs:
