@@ -5,7 +5,6 @@ import pytest
 from riverbend import NotFoundError
 from tests.simulation.network_scenario import (
     OWNER,
-    KnownIssueError,
     mark_known_issue,
     open_scenario,
     require_outcome,
@@ -77,31 +76,63 @@ def test_a_rollback_to_just_after_a_power_loss_stops_no_intact_hospital(history)
         assert not scenario.get_budget().needs_confirmation
 
 
-@mark_known_issue("a late proof of a rollback also counts against a later power loss")
-def test_a_power_loss_after_an_unproved_rollback_stops_no_intact_hospital():
+def pause_group(scenario, group):
+    for replica in scenario.list_replicas(group):
+        replica.pause()
+
+
+def resume_group(scenario, group):
+    for replica in scenario.list_replicas(group):
+        replica.resume()
+    scenario.simulation.run_for(15)
+
+
+def roll_back_without_proof(scenario, absent_owners):
+    """The hub loses a record of the first of absent_owners, which stay paused."""
+    scenario.checker.is_hub_healthy = False
+    image = scenario.deployment.create_backup("hub")
+    scenario.run_task(scenario.workload.set_policy(absent_owners[0], {"escrow_allowance": 1}))
+    for owner in absent_owners:
+        pause_group(scenario, owner)
+    scenario.deployment.restore_backup("hub", image, is_marked=False)
+    scenario.simulation.run_for(15)
+
+
+@pytest.mark.parametrize("is_proof_first", [False, True])
+def test_a_power_loss_after_an_unproved_rollback_stops_no_intact_hospital(is_proof_first):
     with open_scenario(1) as scenario:
-        deployment, simulation = scenario.deployment, scenario.simulation
-        scenario.checker.is_hub_healthy = False
-        prover = deployment.owners[1]
-        image = deployment.create_backup("hub")
-        scenario.run_task(scenario.workload.set_policy(prover, {"escrow_allowance": 1}))
-        for replica in scenario.list_replicas(prover):
-            replica.pause()
-        deployment.restore_backup("hub", image, is_marked=False)
-        simulation.run_for(15)
-        replicas = [*scenario.list_replicas("hub"), *scenario.list_replicas(OWNER)]
-        for replica in replicas:
+        prover = scenario.deployment.owners[1]
+        roll_back_without_proof(scenario, [prover])
+        hub_replicas, own_replicas = scenario.list_replicas("hub"), scenario.list_replicas(OWNER)
+        for replica in (*hub_replicas, *own_replicas):
             replica.lose_power()
-        for replica in replicas:
+        for replica in hub_replicas:
             replica.start()
-        simulation.run_for(15)
+        if is_proof_first:
+            resume_group(scenario, prover)
+        for replica in own_replicas:
+            replica.start()
+        scenario.simulation.run_for(15)
         assert not scenario.get_budget().needs_confirmation
-        for replica in scenario.list_replicas(prover):
-            replica.resume()
-        try:
-            simulation.run_for(15)
-        except AssertionError as error:
-            if "a power loss has stopped a hospital" not in str(error):
-                raise
-            raise KnownIssueError(str(error)) from error
+        if not is_proof_first:
+            resume_group(scenario, prover)
         assert not scenario.get_budget().needs_confirmation
+
+
+def test_the_proof_of_a_second_rollback_counts_after_that_of_the_first():
+    with open_scenario(1) as scenario:
+        deployment = scenario.deployment
+        first_prover, second_prover = deployment.owners[1:]
+        roll_back_without_proof(scenario, [first_prover, second_prover])
+        images = {group: deployment.create_backup(group) for group in (OWNER, "hub")}
+        resume_group(scenario, second_prover)
+        for owner in (OWNER, second_prover):
+            scenario.run_task(scenario.workload.set_policy(owner, {"escrow_allowance": 2}))
+        pause_group(scenario, second_prover)
+        for group, image in images.items():
+            deployment.restore_backup(group, image, is_marked=False)
+        scenario.simulation.run_for(15)
+        resume_group(scenario, first_prover)
+        assert not scenario.get_budget().needs_confirmation
+        resume_group(scenario, second_prover)
+        assert scenario.get_budget().needs_confirmation

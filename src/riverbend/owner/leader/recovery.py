@@ -92,11 +92,14 @@ class LedgerSync:
 
     async def store_network_records(self, records: NetworkRecords) -> None:
         """Commit the hub's records, and put their revocation list in force."""
+        revocations = None
         if records.revocation_list not in (b"", self._state.store.revocations.encoded):
             revocations = self._credentials.verifier.load_revocation_list(records.revocation_list)
-            await commit_command(self._replica, StoreRevocations(revocations))
+        # The hub dates a lost revocation by records.generations, so those must be stored first.
         if records != self._state.read_network_records():
             await commit_command(self._replica, commands.StoreNetworkRecords(records))
+        if revocations:
+            await commit_command(self._replica, StoreRevocations(revocations))
 
     def list_lost_origins(self) -> list[bytes]:
         """Return the hospital's other chains that the roster has, and no LossEntry names."""
