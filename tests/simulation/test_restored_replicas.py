@@ -1,23 +1,18 @@
-"""A replica stops before its restored group has activated it, so its disk stays RESTORED."""
+"""A replica stops before its restored group has activated it, and its disk is still RESTORED."""
 
 import pytest
 
 from riverbend.consensus.records import DiskStatus
-from tests.simulation.network_scenario import (
-    OWNER,
-    KnownIssueError,
-    mark_known_issue,
-    open_scenario,
-)
-
-_COUNTED_TWICE = mark_known_issue("a RESTORED disk counts toward a second lost majority")
+from tests.simulation.network_scenario import OWNER, open_scenario
 
 
 @pytest.mark.parametrize(
-    ("is_activated", "is_disk_replaced"),
-    [(True, True), (False, False), pytest.param(False, True, marks=_COUNTED_TWICE)],
+    ("is_activated", "is_disk_replaced", "is_restored_again"),
+    [(True, True, False), (False, False, False), (False, True, False), (False, True, True)],
 )
-def test_a_fault_of_one_replica_after_a_restore_stops_no_hospital(is_activated, is_disk_replaced):
+def test_only_a_second_lost_majority_after_a_restore_stops_a_hospital(
+    is_activated, is_disk_replaced, is_restored_again
+):
     with open_scenario(1) as scenario:
         deployment, simulation = scenario.deployment, scenario.simulation
         scenario.checker.is_hub_healthy = False
@@ -39,14 +34,33 @@ def test_a_fault_of_one_replica_after_a_restore_stops_no_hospital(is_activated, 
             replica.lose_power()
         if is_disk_replaced:
             faulty.replace_disk()
+        if is_restored_again:
+            absent.disk.is_restored = True
+            scenario.checker.observe_loss(OWNER, "restore")
         # The hospital's session ends before the hub returns.
         simulation.run_for(5)
         for replica in (absent, faulty, *hub_replicas):
             replica.start()
-        try:
-            simulation.run_for(15)
-        except AssertionError as error:
-            if "a power loss has stopped a hospital" not in str(error):
-                raise
-            raise KnownIssueError(str(error)) from error
+        simulation.run_for(15)
+        assert scenario.get_budget().needs_confirmation == is_restored_again
+
+
+def test_an_empty_disk_that_has_voted_counts_toward_no_second_lost_majority():
+    with open_scenario(1) as scenario:
+        deployment, simulation = scenario.deployment, scenario.simulation
+        scenario.checker.is_hub_healthy = False
+        deployment.restore_backup(OWNER, deployment.create_backup(OWNER))
+        absent, *others = scenario.list_replicas()
+        absent.replace_disk()
+        absent.start()
+        assert simulation.run_until(lambda: any(item.node.core.leadership for item in others), 20)
+        assert absent.node.core.disk_status is DiskStatus.STALE
+        absent.lose_power()
+        simulation.run_for(15)
+        others[0].lose_power()
+        others[0].replace_disk()
+        for replica in (absent, others[0]):
+            replica.start()
+        simulation.run_for(15)
+        assert absent.node.core.disk_status is DiskStatus.ACTIVE
         assert not scenario.get_budget().needs_confirmation

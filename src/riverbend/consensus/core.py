@@ -310,6 +310,9 @@ class RaftCore(RaftState):
                 self._restart_election_timer()
 
         self._vote = candidate_name
+        is_lost = self._next_disk_status in (DiskStatus.STALE, DiskStatus.RESTORED)
+        if is_lost and get_epoch(candidate_position.term) != self.epoch:
+            self._voted_epoch = self.epoch
         self._is_disk_new &= candidate_position.index > 0
         self._is_dirty = self._is_vote_unsynced = True
         self._pre_vote = None
@@ -483,6 +486,8 @@ class RaftCore(RaftState):
             self._check_new_disk(message.last_position)
         if isinstance(message, messages.VoteRequest | messages.VoteResponse):
             self._adopt_membership(message.later_membership)
+            if self._clear_handled_loss(message.commit_position):
+                self._pre_vote = None
         if message.term > self.term:
             if is_vouched(message.term):
                 # A later vouch decides whose data is given up.

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from riverbend.consensus import messages, timing
+from riverbend.consensus.epochs import get_epoch
 from riverbend.consensus.log import RaftLog
 from riverbend.consensus.records import (
     DiskStatus,
@@ -55,16 +56,16 @@ def choose_hard_state(stored: StoredState, new_nonce: int) -> HardState:
     state = stored.hard_state
     if stored.matches_witness and not stored.is_damaged:
         return state
-    is_stale = (
-        stored.matches_witness is False
-        or stored.is_damaged
-        or state.disk_status is DiskStatus.STALE
-    )
+    has_new_loss = stored.matches_witness is False or stored.is_damaged
+    is_stale = has_new_loss or state.disk_status is DiskStatus.STALE
     disk_status = DiskStatus.STALE if is_stale else DiskStatus.RECOVERING
     if not is_stale and (stored.is_restored or state.disk_status is DiskStatus.RESTORED):
         disk_status = DiskStatus.RESTORED
     is_new = state.is_new or not state.nonce
-    return HardState(state.term, state.vote, new_nonce, disk_status, is_new, state.commit_position)
+    voted_epoch = 0 if has_new_loss or stored.is_restored else state.voted_epoch
+    return HardState(
+        state.term, state.vote, new_nonce, disk_status, is_new, state.commit_position, voted_epoch
+    )
 
 
 class RaftState:
@@ -96,6 +97,7 @@ class RaftState:
         self._vote = state.vote
         self._is_disk_new = state.is_new
         self._stored_commit_position = state.commit_position
+        self._voted_epoch = state.voted_epoch
         self.commit_index = 0
         self.synced_index = self.log.last_index
         self.leader: str | None = None
@@ -185,6 +187,7 @@ class RaftState:
             self._next_disk_status,
             self._is_disk_new,
             self.get_commit_position(),
+            self._voted_epoch,
         )
         self._batch_in_flight = WriteBatch(state, self._unwritten_reset, self._unwritten_entries)
         self._in_flight_index = self.log.last_index
@@ -223,10 +226,22 @@ class RaftState:
             self._is_dirty |= self._next_disk_status is not DiskStatus.STALE
             self.disk_status = self._next_disk_status = DiskStatus.STALE
 
+    def _clear_handled_loss(self, commit_position: Position) -> bool:
+        """Stop counting the disk as lost, if an election that counted it so has led to a commit.
+
+        The disk has counted toward no commit since. Return whether disk_status has changed.
+        """
+        is_handled = 0 < self._voted_epoch == get_epoch(commit_position.term)
+        if not is_handled or self.disk_status is DiskStatus.RECOVERING:
+            return False
+        self.disk_status = self._next_disk_status = DiskStatus.RECOVERING
+        self._is_disk_new, self._is_dirty = False, True
+        return True
+
     def activate(self) -> None:
         """End the recovery. The replica may have voted in this term before it lost its disk."""
         if self._next_disk_status is not DiskStatus.ACTIVE:
             self._next_disk_status = DiskStatus.ACTIVE
-            self._is_disk_new = False
+            self._is_disk_new, self._voted_epoch = False, 0
             self._vote = self._vote or self.leader or self.name
             self._is_dirty = True

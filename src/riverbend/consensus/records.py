@@ -70,6 +70,8 @@ class HardState(msgspec.Struct, frozen=True, array_like=True):
     is_new: bool = False
     # As of this write. It serves only to recognize another history.
     commit_position: Position = Position()
+    # The last epoch whose first election it has voted in since the disk became STALE or RESTORED.
+    voted_epoch: int = 0
 
 
 class WriteBatch(msgspec.Struct, frozen=True, array_like=True):
