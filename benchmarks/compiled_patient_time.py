@@ -33,6 +33,7 @@ from riverbend.query.render.expression_sql import Parameters
 from riverbend.storage.format import FILE_PADDING, get_bit_width
 from riverbend.storage.snapshot import Snapshot, open_snapshot
 from riverbend.storage.tiles import tile_set as tiles
+from riverbend.storage.tiles.heavy_region import pack_heavy_slots
 
 Codes = Mapping[str, NDArray[Any]]
 _SAMPLE_ROW_COUNT, _LOW_TILE_COUNT, _REPEAT_COUNT = 60_000, 128, 5
@@ -80,6 +81,10 @@ def build_full_tiles(snapshot: Snapshot, codes: Codes, is_heavy: bool) -> tiles.
         tiles.get_offsets_name(table): np.arange(tile_count + 1, dtype="<u4") * step_count,
         tiles.get_presence_name(table): np.full(tile_count * step_count, 2**32 - 1, "<u4"),
     }
+    if is_heavy:
+        slots = pack_heavy_slots(np.full((tile_count, lane_count), step_count), 0)
+        arrays[tiles.get_heavy_steps_name(table)] = slots.steps
+        arrays[tiles.HEIGHTS_NAME] = np.full(tile_count * lane_count, step_count, "<u4")
     for name, array in codes.items():
         column = snapshot.columns[name]
         bits = (array.ravel() >> bit & 1 for bit in range(column.plane_count))
@@ -127,7 +132,7 @@ def measure_case(case: Case, snapshot: Snapshot, codes: Codes, timer: Timer) -> 
     shapes = (1, high_count), (_LOW_TILE_COUNT, low_count + 1)
     heavy_seconds = max(measure_step_seconds("heavy", *shape) for shape in shapes)
     results += compiled.kernels[0].count_tile_seconds(), light_seconds
-    results += 1000 * max(compiled.heavy_step_seconds), 1000 * heavy_seconds
+    results += 1000 * compiled.kernels[-1].count_step_seconds(), 1000 * heavy_seconds
     return results
 
 
@@ -147,7 +152,7 @@ def main() -> int:
         for directory in options.directories:
             for case in load_cases(directory, snapshot, options):
                 if case.compiled.kernels[-1].lane_count < tiles.LANE_COUNT:
-                    print(f"{case.name:36} lists pairs of rows, which the interpreter does")
+                    print(f"{case.name:36} has a kernel with one lane")
                     continue
                 rows.append(np.array(measure_case(case, snapshot, codes, timer)) * 1e6)
                 print(f"{case.name:36}", *(f"{item:9.1f}" for item in rows[-1]), flush=True)

@@ -1,7 +1,9 @@
 import collections
 import hashlib
+import math
 import sys
 import tarfile
+from types import SimpleNamespace
 
 import numpy as np
 import pyarrow as pa
@@ -10,17 +12,18 @@ from msgspec.structs import replace
 
 from riverbend.engine.synthetic import generate_batches
 from riverbend.model.schema import load_schema
-from riverbend.storage.format import MANIFEST_NAME
+from riverbend.storage import thresholds
+from riverbend.storage.format import MANIFEST_NAME, SEGMENT_ROW_COUNT
 from riverbend.storage.snapshot import open_snapshot
-from riverbend.storage.tiles import builder, heavy_region, sources
+from riverbend.storage.tiles import arrangement, heavy_region, sources
 from riverbend.storage.tiles.arrangement import arrange_members
 from riverbend.storage.tiles.groups import list_chunk_groups
 from riverbend.storage.tiles.layouts import list_tile_layouts
 from riverbend.storage.tiles.tile_set import (
-    HEAVY_ROW_LIMIT,
     LANE_COUNT,
     LIGHT_ROW_LIMIT,
     encode_arrays,
+    get_heavy_steps_name,
     get_offsets_name,
     get_presence_name,
     list_column_array_names,
@@ -49,6 +52,18 @@ def unpack_lanes(words):
     return np.unpackbits(words.view(np.uint8), bitorder="little").astype(np.int64)
 
 
+def list_step_slots(tile_set, table_name, slots):
+    """Return the codes by step and lane, and the presence of rows, with whole heavy steps."""
+    present = unpack_lanes(tile_set.arrays[get_presence_name(table_name)])
+    assert not slots[present == 0].any()
+    first_slots, words = tile_set.arrays[get_heavy_steps_name(table_name)].reshape(-1, 2).T
+    light_count = int(tile_set.arrays[get_offsets_name(table_name)][-1]) - len(words)
+    first_slots = np.append(np.arange(light_count) * LANE_COUNT, first_slots)
+    indexes = first_slots[:, None] + np.arange(LANE_COUNT)
+    present = np.append(present[: light_count * LANE_COUNT], unpack_lanes(words.copy()))
+    return slots.take(indexes, axis=0, mode="clip"), present.reshape(-1, LANE_COUNT)
+
+
 def read_tiled_patients(snapshot, layout, tile_set, tiles):
     """Count each (seed, rows of each table) in tiles, and check the slots without a row."""
     lanes = [[] for _ in range(len(tiles) * LANE_COUNT)]
@@ -58,9 +73,7 @@ def read_tiled_patients(snapshot, layout, tile_set, tiles):
             arrays = [tile_set.arrays[item] for item in list_column_array_names(name, column)]
             planes = (unpack_lanes(array) << bit for bit, array in enumerate(arrays))
             columns.append(sum(planes) if column.plane_count else arrays[0].astype(np.int64))
-        slots = np.stack(columns, axis=1).reshape(-1, LANE_COUNT, len(columns))
-        present = unpack_lanes(tile_set.arrays[get_presence_name(name)]).reshape(-1, LANE_COUNT)
-        assert not slots[present == 0].any()
+        slots, present = list_step_slots(tile_set, name, np.stack(columns, axis=1))
         offsets = tile_set.arrays[get_offsets_name(name)]
         for index, tile in enumerate(tiles):
             counts = present[offsets[tile] : offsets[tile + 1]].sum(axis=0)
@@ -80,7 +93,6 @@ def read_stored_patients(snapshot, layout):
     for index, dataset_segment in enumerate(snapshot.segments):
         seeds = dataset_segment.read_array("seeds").tolist()
         offsets = {x.schema.table: x.segments[index].read_array("offsets") for x in tables}
-        is_pooled = (np.diff(list(offsets.values())).max(axis=0) > HEAVY_ROW_LIMIT).tolist()
         for name, column_names in layout.tables:
             table = snapshot.get_table(name)
             segment = table.segments[index]
@@ -95,22 +107,22 @@ def read_stored_patients(snapshot, layout):
                     value = column.dictionary[code] if column.dictionary else code + column.minimum
                     if (partition := layout.find_partition([value])) is None:
                         continue
-                key = partition, index, patient, seeds[patient], is_pooled[patient]
+                key = partition, index, patient, seeds[patient]
                 patients[key][name].append(row)
     result = collections.defaultdict(collections.Counter)
-    for (partition, _, _, seed, is_pooled), rows in patients.items():
-        is_heavy = is_pooled or max(map(len, rows.values())) > LIGHT_ROW_LIMIT
+    for (partition, _, _, seed), rows in patients.items():
+        is_heavy = max(map(len, rows.values())) > LIGHT_ROW_LIMIT
         result[partition, is_heavy][seed, *(tuple(rows[name]) for name, _ in layout.tables)] += 1
     return result
 
 
-def check_capacity(layout, tile_set, partition):
+def check_heights(layout, tile_set, partition):
     tiles = tile_set.locate_partition(partition).heavy
     offsets = [tile_set.arrays[get_offsets_name(name)] for name, _ in layout.tables]
-    heights = np.diff(offsets).max(axis=0)[tiles.start : tiles.stop].astype(int)
-    capacity = tile_set.get_heavy_capacity(partition)
-    assert heights.sum() <= sum(capacity)
-    assert heights[heights > HEAVY_ROW_LIMIT].sum() <= capacity.pooled_step_count
+    heights = tile_set.get_heavy_heights(partition)
+    np.testing.assert_equal(heights[:, 0], np.diff(offsets).max(axis=0)[tiles.start : tiles.stop])
+    np.testing.assert_equal(heights[:, ::-1].ravel(), np.sort(heights, axis=None))
+    assert not heights[:1].any()
 
 
 def check_all_layouts(snapshot):
@@ -122,53 +134,44 @@ def check_all_layouts(snapshot):
                 array.ctypes.data % 64 == 0 for array in tile_set.arrays.values() if len(array)
             )
             for partition in range(layout.count_partitions()):
-                check_capacity(layout, tile_set, partition)
+                check_heights(layout, tile_set, partition)
                 for is_heavy, tiles in enumerate(tile_set.locate_partition(partition)):
-                    if tiles:
-                        patients = read_tiled_patients(snapshot, layout, tile_set, tiles)
+                    if patients := read_tiled_patients(snapshot, layout, tile_set, tiles):
                         actual[partition, is_heavy] += patients
         assert actual == read_stored_patients(snapshot, layout)
 
 
-def list_capacities(snapshot):
-    """Return each capacity by layout, segment and partition."""
-    return {
-        (number, index, partition): snapshot.get_tile_set(index, layout).get_heavy_capacity(
-            partition
-        )
-        for number, layout in enumerate(list_tile_layouts(snapshot.schema))
-        for index in range(len(snapshot.segments))
-        for partition in range(layout.count_partitions())
-    }
-
-
 @pytest.mark.parametrize(
     "row_counts",
-    [[1], [3] * 32, [1] * 70 + [2] * 33 + [16, 17, 18, 127, 128, 129, 2_000], [129, 600] * 17],
+    [[1], [3] * 32, [1] * 70 + [2] * 33 + [16, 17, 18, 383, 384, 385, 2_000], [385, 600] * 17],
     ids=["one row", "one tile", "mixed", "only heavy"],
 )
 def test_tiles_hold_every_row_once_and_in_order(tmp_path, row_counts):
     check_all_layouts(write_visits(tmp_path, row_counts, segment_row_count=12_000))
 
 
-@pytest.mark.parametrize("pool_row_count", [heavy_region.POOL_ROW_COUNT, 2_000, 1])
-@pytest.mark.parametrize("light_counts", [[], [3, 200, 512] * 6], ids=["only pooled", "mixed"])
+@pytest.mark.parametrize("pool_row_count", [10**6, 2_000, 1])
+@pytest.mark.parametrize("light_counts", [[], [3, 200, 384] * 6], ids=["only pooled", "mixed"])
 def test_pools_hold_the_highest_patients_of_their_segments(
     tmp_path, monkeypatch, light_counts, pool_row_count
 ):
-    monkeypatch.setattr(heavy_region, "POOL_ROW_COUNT", pool_row_count)
+    monkeypatch.setattr(heavy_region, "POOL_ROW_COUNTS", (pool_row_count,) * 2)
     snapshot = write_visits(tmp_path, [*light_counts, *range(513, 523)], segment_row_count=1_000)
     check_all_layouts(snapshot)
-    hosts = {key[:2] for key, x in list_capacities(snapshot).items() if x.pooled_step_count}
+    # A patient is in one segment in all layouts.
+    [hosts] = {
+        tuple(bool(snapshot.get_tile_set(index, x).locate_partition().heavy) for index in indexes)
+        for indexes in [range(len(snapshot.segments))]
+        for x in list_tile_layouts(SCHEMA)
+    }
     pool_counts = {1: [len(snapshot.segments)], 2_000: [2, 3]}.get(pool_row_count, [1])
-    assert len(snapshot.segments) > 3 and len(hosts) / len(list_tile_layouts(SCHEMA)) in pool_counts
-    assert len({index for _, index in hosts}) >= len(list_tile_layouts(SCHEMA))
+    assert len(snapshot.segments) > 3 and sum(hosts) in pool_counts
 
 
-@pytest.mark.parametrize("heavy_row_limit", [HEAVY_ROW_LIMIT, 12])
-def test_tables_share_one_order_of_patients(tmp_path, monkeypatch, heavy_row_limit):
-    for module in (sources, sys.modules[__name__]):
-        monkeypatch.setattr(module, "HEAVY_ROW_LIMIT", heavy_row_limit)
+@pytest.mark.parametrize("light_row_limit", [LIGHT_ROW_LIMIT, 12])
+def test_tables_share_one_order_of_patients(tmp_path, monkeypatch, light_row_limit):
+    for module in (arrangement, sources, sys.modules[__name__]):
+        monkeypatch.setattr(module, "LIGHT_ROW_LIMIT", light_row_limit)
     schema = load_schema("omop")
     batches = {
         x.table: generate_batches(schema, 3_000, 1, table=x.table) for x in schema.list_tables()
@@ -177,8 +180,8 @@ def test_tables_share_one_order_of_patients(tmp_path, monkeypatch, heavy_row_lim
         tmp_path / write_snapshot(batches, schema, tmp_path, segment_row_count=1_500)
     )
     check_all_layouts(snapshot)
-    tiles = snapshot.get_tile_set(0, list_tile_layouts(schema)[0]).locate_partition()
-    assert tiles.heavy or heavy_row_limit > 12
+    heights = snapshot.get_tile_set(0, list_tile_layouts(schema)[0]).get_heavy_heights()
+    assert heights.any() or light_row_limit > 12
 
 
 def test_order_is_equal_on_all_replicas_and_follows_from_the_salt(tmp_path):
@@ -190,107 +193,86 @@ def test_order_is_equal_on_all_replicas_and_follows_from_the_salt(tmp_path):
     assert first == second != third and sorted(first) == sorted(third)
 
 
-@pytest.mark.parametrize(
-    ("low", "high"), [(LIGHT_ROW_LIMIT + 1, HEAVY_ROW_LIMIT), (HEAVY_ROW_LIMIT + 1, ROW_LIMIT)]
-)
-def test_capacity_holds_any_heavy_patients(low, high):
-    random = np.random.default_rng(0)
-    for count in [1, 2, 32, 33, 65, 300, 3_000]:
-        for heights in (
-            np.full(count, high),
-            np.append(np.full(count, low), high),
-            random.integers(low, high, count),
-        ):
-            # The other table's rows would give another order.
-            row_counts = [heights, random.integers(0, low, len(heights))]
-            zeros = heights * 0
-            members, _ = arrange_members(row_counts, zeros > 0, zeros, 1, zeros)
-            steps = np.append(heights, 0)[members].reshape(-1, LANE_COUNT).max(axis=1).sum()
-            capacity = heavy_region.compute_capacity(int(heights.sum()), high, 1, random.bytes(8))
-            assert steps <= high + heights.sum() // LANE_COUNT <= capacity
+def extend_heavy_tiles(heights, row_limit=ROW_LIMIT):
+    # The other table's rows would give another order.
+    row_counts, zeros = [heights, np.arange(len(heights)) % LIGHT_ROW_LIMIT], heights * 0
+    members, _ = arrange_members(row_counts, zeros, 1, zeros, True)
+    tile_heights = np.append(heights, 0)[members].reshape(-1, LANE_COUNT)
+    return *heavy_region.extend_heavy_tiles(tile_heights, row_limit), tile_heights.max(axis=1)
 
 
-def test_capacity_changes_only_at_secret_thresholds():
-    def compute_capacities(height_sum):
-        return np.array([heavy_region.compute_capacity(height_sum, 512, 3, x) for x in secrets])
-
-    secrets = [b"%d" % number for number in range(15_000)]
-    expected = len(secrets) / heavy_region.THRESHOLD_PATIENT_COUNT / 3
-    for height_sum in range(0, 300_000, 37_001):
-        change_count = (
-            compute_capacities(height_sum) != compute_capacities(height_sum + 512)
-        ).sum()
-        assert expected / 2 < change_count < 1.5 * expected
-    # No capacity shows where a threshold is.
-    assert len(set(compute_capacities(100_000))) == 2
-
-
-@pytest.mark.parametrize(
-    ("row_count", "limits"),
-    [
-        (ROW_LIMIT, (ROW_LIMIT, 1)),
-        pytest.param(512, (512, 3), marks=pytest.mark.xfail(reason="its thresholds are closer")),
-    ],
-)
-def test_patient_passes_a_threshold_no_more_often_than_she_adds_a_segment(row_count, limits):
-    """She adds a segment with at most her rows over 1.2 million."""
-    sums = range(0, 12_000_000, row_count)
-    capacities = {heavy_region.compute_capacity(item, *limits, b"a") for item in sums}
-    assert len(capacities) - 1 <= 10
+@pytest.mark.parametrize("row_limit", [1, 1_000, ROW_LIMIT])
+@pytest.mark.parametrize("count", [0, 1, 2, 32, 33, 65, 300, 3_000])
+def test_heavy_tiles_fill_a_capacity_that_one_patient_hardly_changes(count, row_limit):
+    low, random = LIGHT_ROW_LIMIT + 1, np.random.default_rng(0)
+    for heights in (
+        np.full(count, ROW_LIMIT),
+        np.append(np.full(count, low), [ROW_LIMIT] * 32),
+        random.integers(low, ROW_LIMIT, count),
+    ):
+        capacity, tiles, tile_heights = extend_heavy_tiles(heights, row_limit)
+        indexes, step_counts = np.transpose(tiles)
+        # Only the empty tile may be scanned twice.
+        assert [x for x in indexes if x] == list(range(1, len(tile_heights)))
+        assert (np.minimum(tile_heights, row_limit)[indexes] <= step_counts).all()
+        assert step_counts.max() == row_limit and len(tiles) <= capacity.tile_count + 2
+        assert step_counts.sum() == row_limit + int(capacity.step_count)
+        for height in (low, 5_000, ROW_LIMIT):
+            with_her, *_ = extend_heavy_tiles(np.append(heights, height), row_limit)
+            changes = LANE_COUNT * np.subtract(with_her, capacity)
+            assert (changes >= 0).all() and (changes <= (min(height, row_limit), 1)).all()
 
 
-def test_patient_changes_no_capacity_unless_she_passes_a_threshold(tmp_path):
-    def compute_capacities(row_counts, secret):
-        options = {"threshold_secret": secret, "salt": "1"}
-        return list_capacities(write_visits(tmp_path, [2, 300, 600, *row_counts], **options))
+def test_all_thresholds_together_are_passed_no_more_often_than_stated():
+    """Release 0.5 states her rows over 1.2 million, for the number of segments alone."""
 
-    # These secrets have no threshold within her rows, like 79 of 80 for the highest patient.
-    expected = compute_capacities([], b"a")
-    assert compute_capacities([512], b"a") == compute_capacities([ROW_LIMIT], b"a") == expected
-    assert compute_capacities([512] * 241, b"a") != expected
+    def list_outcomes(row_count, key):
+        factor = key.derive_factor("segments", row_count)
+        segment_count = math.ceil(row_count * factor / SEGMENT_ROW_COUNT)
+        manifest = SimpleNamespace(
+            segments=[SimpleNamespace(row_count=row_count, sha256="")],
+            threshold_seed=key.derive_seed(),
+        )
+        # All patients are pooled.
+        pools = heavy_region.list_pools(row_count - offset, segment_count, key.secret)
+        return segment_count, pools, thresholds.is_small_snapshot(manifest)
 
-
-@pytest.mark.parametrize(
-    "row_limit",
-    [ROW_LIMIT, pytest.param(100_000, marks=pytest.mark.xfail(reason="the pool is not filled"))],
-)
-def test_the_highest_patient_adds_no_slot_to_a_load(tmp_path, row_limit):
-    def count_slots(row_counts):
-        schema = replace(SCHEMA, patient_row_limit=row_limit)
-        snapshot, counts = write_visits(tmp_path, row_counts, schema, threshold_secret=b"a"), []
-        for layout in list_tile_layouts(schema):
-            tile_builder = builder.TileBuilder(snapshot.tile_source, 0, layout, fills_pool=True)
-            [(name, codes)] = tile_builder.build_arrays("visits", "age").items()
-            expected = snapshot.get_tile_set(0, layout).arrays[name]
-            np.testing.assert_equal(codes, np.pad(expected, (0, len(codes) - len(expected))))
-            np.testing.assert_equal(
-                tile_builder.omit_empty_steps("visits", {name: codes})[name], expected
+    keys, her_count = [thresholds.ThresholdKey(b"%d" % x) for x in range(1_500)], 400_000
+    shares = []
+    for row_count in (600_000, 1_400_000, 6_400_000, 12_800_000, 13_500_000, 19_200_000, 2**25):
+        for offset in (0, max(row_count - 2**21, 0)):  # noqa: B007
+            changes = (
+                list_outcomes(row_count, x) != list_outcomes(row_count + her_count, x) for x in keys
             )
-            counts.append(len(codes))
-        return counts
-
-    # The other patient's one row may differ, and so be in another index.
-    counts = np.array([count_slots([1, ROW_LIMIT]), count_slots([1])])
-    assert np.ptp(counts, axis=0).max() <= LANE_COUNT < ROW_LIMIT * LANE_COUNT < counts.min()
+            shares.append(sum(changes) / len(keys))
+    assert 0.8 < max(shares) / (her_count / 1_200_000) <= 1
 
 
-def test_every_import_of_a_hospital_has_the_same_thresholds(tmp_path, monkeypatch):
-    def list_secrets(secret, salt):
-        secrets = []
-        monkeypatch.setattr(builder, "compute_capacity", lambda *x: secrets.append(x[-1]) or 0)
-        list_capacities(write_visits(tmp_path, [1], threshold_secret=secret, salt=salt))
-        assert len(set(secrets)) == len(secrets) - 2, "only the pool's is equal in all layouts"
-        return secrets
+@pytest.mark.parametrize("row_limit", [ROW_LIMIT, 100_000])
+@pytest.mark.parametrize("other_counts", [[1], [1, *[400] * 40]], ids=["alone", "in a full tile"])
+def test_the_highest_patient_adds_only_her_rows_to_a_load(tmp_path, row_limit, other_counts):
+    def count_slots(row_counts):
+        snapshot = write_visits(tmp_path, row_counts, schema)
+        return len(snapshot.get_tile_set(0, list_tile_layouts(schema)[0]).arrays["visits/age"])
 
-    first, second, third = map(list_secrets, [b"a", b"a", b"b"], "121")
-    assert first == second and not {*first} & {*third}
+    schema = replace(SCHEMA, patient_row_limit=row_limit)
+    slot_count = count_slots([*other_counts, row_limit]) - count_slots(other_counts)
+    assert abs(slot_count - row_limit) < LANE_COUNT
+
+
+def test_every_import_of_a_hospital_has_the_same_thresholds(tmp_path):
+    def get_secret(secret, salt):
+        return write_visits(tmp_path, [1], threshold_secret=secret, salt=salt).tile_source.secret
+
+    first, second, third = map(get_secret, [b"a", b"a", b"b"], "121")
+    assert first == second != third
 
 
 @pytest.mark.parametrize("row_count", [1, 5, 100, LIGHT_ROW_LIMIT, LIGHT_ROW_LIMIT + 1])
 def test_one_patient_changes_only_the_tiles_of_her_class(row_count):
     def list_tiles(count):
         zeros = np.zeros(count)
-        members, bounds = arrange_members([row_counts[:count]], zeros > 0, zeros, 1, ranks[:count])
+        members, bounds = arrange_members([row_counts[:count]], zeros, 1, ranks[:count], True)
         tiles = members.reshape(-1, LANE_COUNT)[: bounds[1]]
         return {tuple(np.where(tile < count, tile, -1)) for tile in tiles}
 
@@ -336,7 +318,7 @@ def test_other_tiles_need_another_version(tmp_path):
             "visits/offsets"
         ]
         digest.update(offsets.tobytes())
-    assert (TILE_VERSION, digest.hexdigest()[:16]) == (2, "286d23c0789adc9a")
+    assert (TILE_VERSION, digest.hexdigest()[:16]) == (3, "2069c0872eb0c597")
 
 
 @pytest.mark.parametrize("archive_name", ARCHIVE_NAMES)

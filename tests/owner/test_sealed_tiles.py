@@ -16,16 +16,14 @@ from riverbend.owner.compute.arrays import cache, kept_chunks
 from riverbend.owner.compute.arrays.worker_chunks import WorkerChunks
 from riverbend.storage import array_groups
 from riverbend.storage.array_groups import count_nominal_bytes
-from riverbend.storage.checksums import verify_segment_hashes
 from riverbend.storage.format import SnapshotError
 from riverbend.storage.sealed_chunks import SealedChunk, map_chunk
-from riverbend.storage.tiles import chunks, writer
+from riverbend.storage.tiles import chunks
 from riverbend.storage.tiles.groups import list_chunk_groups, select_tile_groups
 from riverbend.storage.tiles.layouts import list_tile_layouts
 from riverbend.system.errors import UnavailableError
 from riverbend.system.processes import send_descriptors
 from tests.data.samples import SCHEMA
-from tests.data.test_tiles import write_visits
 from tests.owner.test_sealed_arrays import AGE, Replica, start_tile_writer
 from tests.owner.test_sealed_arrays import skip_padding as skip_padding
 
@@ -51,8 +49,7 @@ def send_chunks(replica, worker, sender, groups):
 
 
 @pytest.mark.parametrize("schema_name", ["visits", "omop"])
-def test_chunks_of_separate_loads_make_up_the_tiles(tmp_path, channel, monkeypatch, schema_name):
-    monkeypatch.setattr(writer, "is_small_snapshot", lambda _: False)
+def test_chunks_of_separate_loads_make_up_the_tiles(tmp_path, channel, schema_name):
     replica = Replica(tmp_path, schema_name)
     worker, schema = WorkerChunks(replica.config, channel[1]), replica.snapshot.schema
     groups = enumerate(list_chunk_groups(schema))
@@ -74,7 +71,7 @@ def test_a_plan_gets_only_its_columns_beside_any_stored_groups(tmp_path, channel
     worker = WorkerChunks(replica.config, channel[1])
     send_chunks(replica, worker, channel[0], AGE_TILES | AGE)
     snapshot = worker.open_snapshot(replica.snapshot.id)
-    names = "seeds partitions capacity visits/offsets visits/#present visits/age"
+    names = "seeds partitions heights visits/offsets visits/#heavy visits/#present visits/age"
     assert list(snapshot.get_tile_set(0, list_tile_layouts(SCHEMA)[0]).arrays) == names.split()
     assert len(snapshot.segments[0].read_array("age")) == snapshot.segments[0].description.row_count
 
@@ -146,24 +143,10 @@ def test_padding_of_a_load_follows_from_its_groups_and_size_class(
 @pytest.mark.parametrize("is_small", [False, True])
 def test_only_public_sizes_decide_which_chunks_have_huge_pages(tmp_path, monkeypatch, is_small):
     monkeypatch.setattr(array_groups, "is_small_snapshot", lambda _: is_small)
-    monkeypatch.setattr(writer, "is_small_snapshot", lambda _: False)
     replica = Replica(tmp_path)
     loaded = asyncio.run(replica.load_part(replica.create_cache(2**40), AGE_TILES, 0, 4))
     # The bitmap of present rows is too small in any snapshot.
     assert [chunk.size == 2 << 20 for chunk in loaded] == [not is_small, False, not is_small]
-
-
-def test_the_highest_patient_changes_no_size_of_a_small_snapshots_columns(tmp_path):
-    def list_column_sizes(directory, row_counts):
-        snapshot = write_visits(directory, row_counts, threshold_secret=b"a")
-        (directory / "checksums").write_bytes(
-            verify_segment_hashes(snapshot.directory, snapshot.manifest)
-        )
-        paths = str(snapshot.directory), str(directory / "checksums")
-        task = chunks.TileTask(*paths, 0, list(AGE_TILES.values())[1:])
-        return [x.size for x in chunks.derive_chunks(asyncio.run(start_tile_writer()), task)[0]]
-
-    assert list_column_sizes(tmp_path / "a", [1]) == list_column_sizes(tmp_path / "b", [1, 16_384])
 
 
 class FakeStore:

@@ -12,7 +12,7 @@ from riverbend.storage.format import Manifest
 
 # Up to this many rows, a snapshot has one segment under any factor.
 _MAX_COVERED_ROW_COUNT = 1 << 19
-# The range of this threshold is wider than that of the first segment, so it is passed less often.
+# This threshold's range is wider than that of the first segment, and ends before any other begins.
 SMALL_ROW_COUNT = 7 << 18
 
 

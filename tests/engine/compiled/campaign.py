@@ -78,7 +78,7 @@ def write_dataset(number, family, directory):
 def has_heavy_patient(snapshot):
     layout = list_tile_layouts(snapshot.schema)[0]
     tile_sets = (snapshot.get_tile_set(index, layout) for index in range(len(snapshot.segments)))
-    return any(tile_set.locate_partition().heavy for tile_set in tile_sets)
+    return any(tile_set.get_heavy_heights().any() for tile_set in tile_sets)
 
 
 def compare_dataset(number, directory, instruction_sets=(), seeds=None):

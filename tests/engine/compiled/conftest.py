@@ -14,7 +14,7 @@ def uneven_snapshot(tmp_path_factory):
     """
     rows, source = generate_rows(5, 80), random.Random(5)
     samples = list(rows)
-    for number, count in enumerate([16, 17, 63, 64, 65, 128, 129, 200, 600], 10**6):
+    for number, count in enumerate([16, 17, 63, 64, 65, 128, 129, 200, 384, 385, 600], 10**6):
         changes = {"patient_id": number}
         changes |= {"admit_date": datetime.date(2020, 2, 29)} if count == 200 else {}
         drawn = source.choices(samples, k=count)

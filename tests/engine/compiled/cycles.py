@@ -68,8 +68,9 @@ class CountingProgram:
     def measure_seconds(self, snapshot, parameters, region):
         """Return the counted time of the executed fixed code and variable code, in a region."""
         statistic = self.load_statistic(snapshot)
+        statistic.count_heavy_seconds = lambda _: 0
         morsels = [x for x in list_morsels(len(snapshot.segments)) if x.region == region]
-        passes.scan_morsels([passes.BoundRun(statistic, parameters)], morsels)
+        passes.scan_morsels([passes.BoundRun(statistic, parameters)], morsels, True)
         locate = statistic._code._engine.get_global_value_address
         counts = (ctypes.c_int64.from_address(locate(name)).value for name in ("fixed", "variable"))
         return [count / 8 * program.CYCLE_SECONDS for count in counts]

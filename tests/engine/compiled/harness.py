@@ -4,14 +4,15 @@ import contextlib
 from unittest import mock
 
 import numpy as np
+from msgspec.structs import replace
 
 from riverbend.engine.compiled import executor, program
 from riverbend.engine.compiled.toolchain import compile_source, list_instruction_sets
 from riverbend.engine.reference import executor as reference
 from riverbend.query.compiler import compile_statistic
-from riverbend.storage.tiles import arrangement
-from riverbend.storage.tiles.tile_set import LIGHT_ROW_LIMIT
+from riverbend.storage.tiles import arrangement, heavy_region, sources
 from tests.engine.compiled.guards import guard_memory
+from tests.query import generator
 from tests.query.harness import make_statistic
 
 
@@ -30,6 +31,10 @@ def assert_same_values(plan, domains, snapshot, batch, instruction_set=None, con
     expected = [oracle.execute(parameters) for parameters in batch]
     with guard_memory():
         actual = np.sum([statistic.execute_batch(batch, index, 3) for index in range(3)], 0)
+        if len(statistic.kernels) > 1:
+            with mock.patch.object(statistic, "count_heavy_seconds", lambda _: 0):
+                padded = statistic.execute_batch(batch[:1], pads_heavy_tiles=True)
+            np.testing.assert_array_equal(padded, expected[:1], context)
     np.testing.assert_array_equal(actual, expected, context)
     return expected[0]
 
@@ -42,20 +47,25 @@ def assert_same_sql(snapshot, sql, max_rows=7, batch=({},), instruction_set=None
     return values
 
 
+def write_limited_rows(rows, directory, row_limit):
+    """Like write_rows, with another patient_row_limit."""
+    schema = replace(generator.UNLIMITED_SCHEMA, patient_row_limit=row_limit)
+    with mock.patch.object(generator, "UNLIMITED_SCHEMA", schema):
+        return generator.write_rows(rows, directory)
+
+
 @contextlib.contextmanager
 def lower_limits(light_row_limit, max_scratch_bytes=program.MAX_VECTOR_SCRATCH_BYTES):
     """Make small patients heavy. With little scratch memory, their kernel has one lane."""
     with contextlib.ExitStack() as stack:
-        for module in (arrangement, program):
+        for module in (arrangement, heavy_region, sources, program):
             stack.enter_context(mock.patch.object(module, "LIGHT_ROW_LIMIT", light_row_limit))
-        limits = {"MAX_VECTOR_SCRATCH_BYTES": max_scratch_bytes, "HEAVY_ROW_LIMIT": 24}
-        stack.enter_context(mock.patch.multiple(program, **limits))
+        stack.enter_context(
+            mock.patch.object(program, "MAX_VECTOR_SCRATCH_BYTES", max_scratch_bytes)
+        )
         yield
 
 
 def omit_heavy_kernels():
-    """For a snapshot without heavy patients, this saves two thirds of each compilation."""
-    choose = program._choose_kernels
-    return mock.patch.object(
-        program, "_choose_kernels", lambda emit, limit: choose(emit, min(limit, LIGHT_ROW_LIMIT))
-    )
+    """For a snapshot without heavy patients, this saves half of each compilation."""
+    return mock.patch.object(program, "admits_heavy_patients", lambda _: False)

@@ -20,16 +20,22 @@ from riverbend.query.compiler import compile_statistic
 from riverbend.storage.array_groups import list_part_segments
 from riverbend.storage.format import SnapshotError
 from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.tiles.heavy_region import extend_heavy_tiles
 from riverbend.storage.tiles.tile_set import TileSet
 from riverbend.system.errors import InvalidRequestError
 from tests.engine.cases import REQUEST_PATHS, ROOT, write_synthetic_rows
 from tests.engine.compiled.guards import guard_memory
-from tests.engine.compiled.harness import assert_same_sql, assert_same_values, compile_here
+from tests.engine.compiled.harness import (
+    assert_same_sql,
+    assert_same_values,
+    compile_here,
+    write_limited_rows,
+)
 from tests.engine.compiled.test_operators import FRAMES, LINKS, build_search_sql, build_window_sql
 from tests.examples import OMOP_EXAMPLE_PATHS
 from tests.query import clinic
 from tests.query.generator import generate_rows, write_rows
-from tests.query.harness import compile_sql
+from tests.query.harness import compile_sql, make_statistic
 
 PAIR_SQL = "SELECT count(*) FROM visits a JOIN visits b USING (patient_id) WHERE a.age * b.age > 9"
 SEARCH_SQL = f"""SELECT sum((SELECT count(*) FROM visits b
@@ -206,11 +212,7 @@ def test_padding_ends_at_a_limit_whenever_it_starts(limit, uneven_snapshot, monk
         clock[0], run = 0.0, passes.BoundRun(statistic, {}, passes.ScanMeter(**{limit: seconds}))
         passes.scan_morsels([run], morsels, pads_heavy_tiles=True)
         assert run.meter.is_exhausted()
-        assert (
-            seconds
-            <= clock[0]
-            < seconds + 2 * passes.HEAVY_OVERHEAD_SECONDS + passes._EVICTION_SECONDS
-        )
+        assert seconds <= clock[0] < seconds + 2 * passes.HEAVY_OVERHEAD_SECONDS
 
 
 def test_a_batch_past_its_limit_leaves_the_pass_to_the_others(snapshot, monkeypatch):
@@ -243,19 +245,25 @@ def test_heavy_tiles_take_the_time_of_their_capacity(snapshot, monkeypatch):
         passes.time, "thread_time", lambda: times.append(times[-1] + 1e-6) or times[-1]
     )
     passes.scan_morsels([run], [Morsel(0, "heavy")], pads_heavy_tiles=True)
-    capacity = snapshot.get_tile_set(0, run.partition.layout).get_heavy_capacity()
-    seconds = np.dot(capacity, statistic.heavy_step_seconds) + passes.HEAVY_OVERHEAD_SECONDS
-    seconds += passes._EVICTION_SECONDS
+    heights = snapshot.get_tile_set(0, run.partition.layout).get_heavy_heights()
+    capacity, _ = extend_heavy_tiles(heights, snapshot.schema.get_patient_row_limit())
+    seconds = statistic.count_heavy_seconds(capacity) + passes.HEAVY_OVERHEAD_SECONDS
     assert times[-1] - times[2] == pytest.approx(seconds, abs=4e-6)
-    assert len(times) > 10 and all(capacity)
+    assert len(times) > 10
 
 
-def test_only_pooled_tiles_are_counted_at_the_cost_of_the_highest_patient(snapshot):
-    statistic = compile_here(compile_sql(SEARCH_SQL), {}, snapshot)
-    assert [kernel.max_step_count for kernel in statistic.kernels] == [128, 512, 16_384]
-    step_seconds, pooled_step_seconds = statistic.heavy_step_seconds
-    assert step_seconds == pytest.approx(statistic.kernels[1].count_step_seconds(), rel=0.05)
-    assert step_seconds < pooled_step_seconds
+@pytest.mark.parametrize("count", [384, 385, 400])
+def test_a_patient_at_the_row_limit_keeps_all_her_groups(count, tmp_path):
+    """A heavy kernel skips no step, so its groups fill their arrays."""
+    rows = [row for row in generate_rows(3, 300) if row["admit_date"]][:count]
+    rows = [row | {"patient_id": 1, "visit_id": index} for index, row in enumerate(rows)]
+    snapshot = write_limited_rows(rows, tmp_path, count)
+    sql = """SELECT count(*), sum(position) FROM (
+      SELECT row_number() OVER (PARTITION BY patient_id ORDER BY max(age), visit_id) AS position
+      FROM visits GROUP BY patient_id, visit_id)"""
+    statistic = make_statistic(sql, 1000, bounds={"position": [0, 1000]})
+    plan = compile_statistic(statistic, snapshot.schema)
+    assert assert_same_values(plan, {}, snapshot, [{}])[0] == count
 
 
 @pytest.mark.parametrize(

@@ -3,11 +3,17 @@
 import datetime
 import random
 
+import numpy as np
 import pytest
 
 from riverbend.engine.compiled import program as program_module
+from riverbend.engine.compiled.passes import BoundRun
+from riverbend.engine.compiled.program import CYCLE_SECONDS
 from riverbend.query.compiler import compile_statistic
+from riverbend.storage.tiles.heavy_region import extend_heavy_tiles
+from riverbend.storage.tiles.tile_set import LIGHT_ROW_LIMIT
 from tests.engine.compiled.cycles import CountingProgram
+from tests.engine.compiled.harness import write_limited_rows
 from tests.engine.compiled.test_operators import (
     FRAMES,
     LINKS,
@@ -36,7 +42,8 @@ QUERIES = {
     "sorted pairs": build_sql(["median(a.age - b.age)"], f"{PAIRS} GROUP BY patient_id"),
 }
 # With 1,500 rows, a patient has the most pairs that a plan admits.
-ROW_COUNTS = 16, 127, 128, 129, 512, 1500, 16_384
+ROW_COUNTS = 16, 383, 384, 385, 1500, 16_384
+POOL_ROW_LIMIT = 4096
 
 
 @pytest.fixture(scope="module")
@@ -54,7 +61,7 @@ def neighbours(tmp_path_factory):
         own = ({"patient_id": patient_id, "visit_id": source.getrandbits(40)} for _ in drawn)
         return [row | fields | changes for row, fields in zip(drawn, own, strict=True)]
 
-    for count in (16, 120):
+    for count in (16, 380):
         rows += draw_rows(10**6 + count, count, diagnosis_code="A00", length_of_stay=99)
     costly = {"diagnosis_code": "I10", "length_of_stay": 1, "admit_date": datetime.date(2020, 1, 1)}
     additions = [[], *(draw_rows(10**7, count, **costly) for count in ROW_COUNTS)]
@@ -78,24 +85,59 @@ def test_one_patient_adds_at_most_the_counted_time(name, neighbours, monkeypatch
     def measure_seconds(snapshot):
         return [sum(program.measure_seconds(snapshot, parameters, x)) for x in ("light", "heavy")]
 
-    base_seconds, call_seconds = measure_seconds(neighbours[0])
+    base_seconds = measure_seconds(neighbours[0])
     for row_count, snapshot in zip(ROW_COUNTS, neighbours[1:], strict=True):
-        light_seconds, heavy_seconds = measure_seconds(snapshot)
-        heavy_seconds -= call_seconds
-        if row_count <= 128:
-            assert heavy_seconds == 0 <= light_seconds - base_seconds
+        light_seconds, heavy_seconds = np.subtract(measure_seconds(snapshot), base_seconds)
+        if row_count <= LIGHT_ROW_LIMIT:
+            assert heavy_seconds == 0 <= light_seconds
             light_bound = compiled.kernels[0].count_patient_seconds()
             assert light_bound <= compiled.count_scan_seconds()
-            shares.append((light_seconds - base_seconds) / light_bound)
-            continue
-        assert light_seconds == base_seconds and heavy_seconds > 0
-        if compiled.pads_heavy_tiles:
-            # That is her own tile's share of the capacity, without the part that is rounded up.
-            step_seconds = compiled.heavy_step_seconds[row_count > 512]
-            assert heavy_seconds <= row_count * step_seconds
+            shares.append(light_seconds / light_bound)
         else:
+            # The spin is left out, as on a core that is too slow for the counts.
+            assert light_seconds == 0 <= heavy_seconds
             shares.append(heavy_seconds / compiled.count_scan_seconds())
     assert 0.05 < max(shares) <= 1
+
+
+@pytest.fixture(scope="module")
+def pools(tmp_path_factory):
+    """Each has one more patient of the row limit. She adds a tile, and then fills it."""
+    rows, source = generate_rows(2, 25), random.Random(2)
+    snapshots = []
+    for number, count in enumerate([400] * 30 + [POOL_ROW_LIMIT] * 4 + [600]):
+        own = (
+            {"patient_id": -1 - number, "visit_id": source.getrandbits(40)} for _ in range(count)
+        )
+        rows += [source.choice(rows) | fields for fields in own]
+        if number >= 29:
+            snapshots.append(
+                write_limited_rows(rows, tmp_path_factory.mktemp("rows"), POOL_ROW_LIMIT)
+            )
+    return snapshots
+
+
+@pytest.mark.parametrize("name", ["filter", "cells", "sort", "frame", "exists", "kept pairs"])
+def test_a_pool_is_within_its_fixed_time_which_one_patient_changes_by_at_most_p(name, pools):
+    statistic = make_statistic(QUERIES[name], 100)
+    program = CountingProgram(compile_statistic(statistic, pools[0].schema), {}, pools[0])
+    compiled, fixed_seconds, executed_seconds = program.statistic, [], []
+    assert compiled.pads_heavy_tiles
+    for snapshot in pools:
+        layout, number = BoundRun(program.load_statistic(snapshot), {}).partition
+        heights = snapshot.get_tile_set(0, layout).get_heavy_heights(number)
+        fixed_seconds.append(
+            compiled.count_heavy_seconds(extend_heavy_tiles(heights, POOL_ROW_LIMIT)[0])
+        )
+        executed_seconds.append(sum(program.measure_seconds(snapshot, {}, "heavy")))
+    kernel = compiled.kernels[1]
+    # The executed instructions count whole steps as read, which the fixed time does not.
+    assert (
+        np.subtract(executed_seconds, fixed_seconds) <= kernel.read_cycles * CYCLE_SECONDS
+    ).all()
+    assert np.diff(fixed_seconds).max() <= kernel.count_heavy_patient_seconds() + 1e-12
+    assert kernel.count_heavy_patient_seconds() <= compiled.count_scan_seconds()
+    assert np.abs(np.diff(executed_seconds)).max() <= compiled.count_scan_seconds()
 
 
 @pytest.mark.parametrize("name", ["filter", "cells", "frame", "exists"])

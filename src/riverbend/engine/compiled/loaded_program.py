@@ -1,7 +1,6 @@
 """The kernels of a plan in executable memory, with their inputs and their counted times."""
 
 import ctypes
-import itertools
 import mmap
 from collections.abc import Sequence
 from typing import Any
@@ -10,10 +9,9 @@ from riverbend.engine.compiled.indexes import derive_partition
 from riverbend.engine.compiled.ir.derived import Derived, Resolver
 from riverbend.engine.compiled.operators.scans import StoredArray
 from riverbend.engine.compiled.program import (
-    CYCLE_SECONDS,
     DRIVER_NAME,
     MARGIN_FACTOR,
-    NOMINAL_STEP_COUNTS,
+    NOMINAL_CAPACITY,
     Kernel,
     Program,
 )
@@ -21,12 +19,13 @@ from riverbend.engine.compiled.toolchain import LoadedCode
 from riverbend.query.plan import Plan
 from riverbend.query.render.expression_sql import Parameters
 from riverbend.storage.snapshot import Snapshot
-from riverbend.storage.tiles.tile_set import LANE_COUNT, HeavyCapacity
+from riverbend.storage.tiles.heavy_region import HeavyCapacity
+from riverbend.storage.tiles.tile_set import LANE_COUNT
 
 # These were fitted to the benchmarks on synthetic visits. A run on an index takes the
 # first share of the time, and code that values can skip takes the second share of its count.
 _INDEX_SHARE, _VARIABLE_SHARE, _STEP_SECONDS, _FITTED_CYCLE_SECONDS = 0.27, 0.26, 3.4e-9, 7.3e-11
-_SEGMENT_STEP_COUNT, _POOL_STEP_COUNT = 1 << 18, 40_000
+_SEGMENT_STEP_COUNT, _HEAVY_STEP_COUNT = 1 << 18, 2000
 _DriverType = ctypes.CFUNCTYPE(*[ctypes.c_int64] * 6)
 
 
@@ -48,31 +47,22 @@ class LoadedProgram:
         # The results of the inputs that read no parameter, once a run has computed them.
         self._constants: dict[Derived[Any], Any] = {}
         self.scratch_bytes = max(mmap.PAGESIZE, *(kernel.scratch_bytes for kernel in self.kernels))
-        self.pads_heavy_tiles = self.kernels[-1].lane_count > 1
-        # The most time for each step of a HeavyCapacity. Sorts cost most in the highest tiles, and
-        # the work for each patient in the lowest, where it is at most all of a light tile's.
-        light, step_seconds = self.kernels[0], list[float]()
-        for lower, kernel in itertools.pairwise(self.kernels):
-            seconds = min(kernel.constant_cycles * CYCLE_SECONDS, light.count_tile_seconds())
-            seconds += kernel.kept_pair_cycles * CYCLE_SECONDS
-            step_seconds.append(kernel.count_step_seconds() + seconds / lower.max_step_count)
-        if not (step_seconds and self.pads_heavy_tiles):
-            step_seconds = [light.count_step_seconds() * self.pads_heavy_tiles]
-        self.heavy_step_seconds = step_seconds[0], max(step_seconds)
+        self.pads_heavy_tiles = len(self.kernels) > 1 and self.kernels[1].lane_count > 1
 
     def count_scan_seconds(self) -> float:
         """Return the most time that one patient adds to one run's padded scan of any morsels."""
-        kernels = self.kernels[:1] if self.pads_heavy_tiles else self.kernels
-        return max(kernel.count_patient_seconds() for kernel in kernels)
+        light, heavy = self.kernels[0], self.kernels[-1]
+        count = heavy.count_heavy_patient_seconds
+        count = count if self.pads_heavy_tiles else heavy.count_patient_seconds
+        return max(light.count_patient_seconds(), count())
 
     def count_heavy_seconds(self, capacity: HeavyCapacity) -> float:
-        """Return the most time of one run's scan of heavy tiles that fit capacity."""
-        step_seconds, pooled_step_seconds = self.heavy_step_seconds
-        return capacity.step_count * step_seconds + capacity.pooled_step_count * pooled_step_seconds
+        """Return the time to which one run's scan of a pool with capacity is padded."""
+        return self.kernels[1].count_heavy_seconds(capacity) if self.pads_heavy_tiles else 0.0
 
     def estimate_padding_seconds(self) -> float:
         """Return how long a typical run waits for its margin and its heavy tiles."""
-        heavy_seconds = self.count_heavy_seconds(HeavyCapacity(*NOMINAL_STEP_COUNTS))
+        heavy_seconds = self.count_heavy_seconds(NOMINAL_CAPACITY)
         return MARGIN_FACTOR * self.count_scan_seconds() + heavy_seconds
 
     def estimate_segment_seconds(self, parameters: Parameters) -> float:
@@ -82,9 +72,9 @@ class LoadedProgram:
         cycles = kernel.fixed_cycles + _VARIABLE_SHARE * kernel.variable_cycles
         cycles *= LANE_COUNT / kernel.lane_count / kernel.max_step_count
         light_seconds = _SEGMENT_STEP_COUNT * (_STEP_SECONDS + cycles * _FITTED_CYCLE_SECONDS)
-        pool_step_count = _POOL_STEP_COUNT // max(len(self.snapshot.segments), 1)
-        capacity = HeavyCapacity(int(share * _SEGMENT_STEP_COUNT / 16), pool_step_count)
-        return share * light_seconds + self.count_heavy_seconds(capacity)
+        segment_count = max(len(self.snapshot.segments), 1)
+        capacity = HeavyCapacity(share * _HEAVY_STEP_COUNT * segment_count, 0)
+        return share * light_seconds + self.count_heavy_seconds(capacity) / segment_count
 
     def resolve_inputs(self, resolver: Resolver, parameters: Parameters) -> dict[Derived[Any], Any]:
         """Return the partition and the kernels' arguments for a run."""
@@ -92,11 +82,6 @@ class LoadedProgram:
         self._constants |= {x: value for x, value in results.items() if not x.parameter_names}
         self._inputs = [item for item in self._inputs if item.parameter_names]
         return results | self._constants
-
-    def list_kernel_indexes(self, region: str) -> range:
-        """Return the indexes of the kernels that share the tiles of a region."""
-        count = len(self.kernels)
-        return range(min(count - 1, 1), count) if region == "heavy" else range(1)
 
 
 def _list_read_columns(kernels: Sequence[Kernel]) -> dict[str, set[str]]:

@@ -4,7 +4,6 @@ Runs of any statistics that read the same tiles share a pass: they take turns on
 tiles, which only the first of them reads from main memory.
 """
 
-import functools
 import math
 import mmap
 import threading
@@ -12,7 +11,7 @@ import time
 import weakref
 from collections.abc import Hashable, Iterable, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,21 +20,31 @@ from riverbend.engine.compiled.indexes import Partition
 from riverbend.engine.compiled.ir.derived import Resolver
 from riverbend.engine.compiled.loaded_program import LoadedProgram
 from riverbend.engine.compiled.morsels import Morsel, list_blocks, list_morsels
-from riverbend.engine.compiled.operators.scans import NullCode, StepCount, StoredArray
+from riverbend.engine.compiled.operators.scans import (
+    HeavyStepBound,
+    NullCode,
+    StepCount,
+    StoredArray,
+)
 from riverbend.engine.compiled.program import MAX_VECTOR_SCRATCH_BYTES, Kernel
 from riverbend.query.render.expression_sql import Parameters
 from riverbend.storage.format import SnapshotError
 from riverbend.storage.snapshot import Snapshot
-from riverbend.storage.tiles.tile_set import SEEDS_NAME, TileSet
+from riverbend.storage.tiles.heavy_region import HeavyCapacity, extend_heavy_tiles
+from riverbend.storage.tiles.tile_set import (
+    HEIGHTS_NAME,
+    SEEDS_NAME,
+    TileSet,
+    get_heavy_steps_name,
+    get_offsets_name,
+)
 from riverbend.system.caches import LruCache
 
 # A block has about this many steps, which stay in the second-level cache.
 BLOCK_STEP_COUNT = 512
 _MAX_BLOCK_LIST_COUNT, _MAX_ARRAY_LIST_COUNT = 8192, 256
-# The most time that Python takes for the blocks of a heavy morsel.
+# The most time that Python takes for the call of a heavy morsel's kernels.
 HEAVY_OVERHEAD_SECONDS = 5e-5
-# The size of the largest second-level cache, and the most time of reading that much.
-_EVICTION_BYTES, _EVICTION_SECONDS = 2 << 20, 2e-4
 _thread_state = threading.local()
 
 
@@ -62,16 +71,18 @@ def get_scratch_address(kernel: Kernel) -> int:
     return int(_thread_state.scratch_address)
 
 
-@functools.cache
-def _get_eviction_lines() -> NDArray[np.uint8]:
-    return np.ones(_EVICTION_BYTES, np.uint8)[::64]
-
-
 def allocate_totals(count: int) -> NDArray[np.int64]:
     """Return count zeros that start at a cache line."""
     # The pages of np.zeros would fault when a patient's row first reaches them.
     array = np.full(count + 8, 0, np.int64)
     return array[-_get_address(array) % 64 // 8 :][:count]
+
+
+class _Blocks(NamedTuple):
+    """The arguments of a morsel's calls of a kernel, and its capacity if it is padded."""
+
+    table: NDArray[np.int64]
+    capacity: HeavyCapacity = HeavyCapacity(0, 0)
 
 
 class _SnapshotCaches:
@@ -82,7 +93,7 @@ class _SnapshotCaches:
         columns = {(x.schema.table, y.name): y for x in tables for y in x.columns.values()}
         self.resolver = Resolver({key: column.dictionary for key, column in columns.items()})
         # Each list has the size 1, so that no number of tiles decides an eviction.
-        self.block_lists = LruCache[Hashable, tuple[NDArray[np.int64]]](_MAX_BLOCK_LIST_COUNT)
+        self.block_lists = LruCache[Hashable, _Blocks](_MAX_BLOCK_LIST_COUNT)
 
 
 snapshot_caches = weakref.WeakKeyDictionary[Snapshot, _SnapshotCaches]()
@@ -133,6 +144,10 @@ class BoundRun:
         self.partition: Partition = self._inputs[statistic.partition]
         # By the index of a kernel: its arguments and totals, and their addresses.
         self._buffers: dict[int, tuple[NDArray[np.uint64], NDArray[np.int64], int, int]] = {}
+
+    def get_partition(self, segment_index: int) -> Partition:
+        """Return the tiles that the run reads in a segment."""
+        return self.partition
 
     def locate_buffers(self, kernel_index: int) -> tuple[int, int]:
         """Return the addresses of a kernel's arguments and totals."""
@@ -185,6 +200,10 @@ def _describe_array(snapshot: Snapshot, tile_set: TileSet, kernel: Kernel, key: 
         arrays = (x for x in kernel.arrays if isinstance(x, StoredArray) and x.table == key.table)
         step_counts = (_get_array(tile_set, x.name).nbytes // x.step_bytes for x in arrays)
         return min(step_counts, default=0)
+    if isinstance(key, HeavyStepBound):
+        count = len(_get_array(tile_set, get_heavy_steps_name(key.table))) // 2
+        end_step = int(_get_array(tile_set, get_offsets_name(key.table))[-1])
+        return count if key.kind == "count" else max(end_step - count, 0)
     name = key.name if isinstance(key, StoredArray) else str(key)
     return _get_address(_get_array(tile_set, name))
 
@@ -201,15 +220,30 @@ def _get_array_list(snapshot: Snapshot, tile_set: TileSet, kernel: Kernel) -> tu
     return entry
 
 
-def _get_blocks(
-    snapshot: Snapshot, tile_set: TileSet, partition: Partition, morsel: Morsel
-) -> NDArray[np.int64]:
-    cache, key = _get_caches(snapshot).block_lists, (partition, morsel)
-    if not (entry := cache.find_value(key)):
+class _Pass(NamedTuple):
+    """The tiles that some runs scan together."""
+
+    snapshot: Snapshot
+    partition: Partition
+    morsel: Morsel
+    # The most steps of the runs' heavy kernels if the morsel is padded, or else 0.
+    padded_row_limit: int
+
+
+def _get_blocks(tile_set: TileSet, key: _Pass) -> _Blocks:
+    cache, number = _get_caches(key.snapshot).block_lists, key.partition.number
+    if blocks := cache.find_value(key[1:]):
+        return blocks
+    # This also checks that the tiles exist.
+    ranges = list_blocks(tile_set, key.partition, key.morsel, BLOCK_STEP_COUNT)
+    if not key.padded_row_limit:
         # Without tiles the kernels are still called, so that a first patient does not add that.
-        blocks = list_blocks(tile_set, partition, morsel, BLOCK_STEP_COUNT) or [(0, 0)]
-        entry = cache.store_value(key, (np.array(blocks, np.int64),))
-    return entry[0]
+        table = np.array([(*item, 0) for item in ranges or [(0, 0)]], np.int64)
+        return cache.store_value(key[1:], _Blocks(table))
+    heights, first = tile_set.get_heavy_heights(number), ranges[0][0]
+    capacity, tiles = extend_heavy_tiles(heights, key.padded_row_limit)
+    table = np.array([(first + x, first + x + 1, count) for x, count in tiles], np.int64)
+    return cache.store_value(key[1:], _Blocks(table, capacity))
 
 
 # Each call of scan_blocks, with its run and with an array that it refers to.
@@ -219,13 +253,11 @@ _Calls = Sequence[tuple[BoundRun, tuple[int, ...], object]]
 def _describe_calls(runs: Sequence[BoundRun], tile_set: TileSet, region: str) -> _Calls:
     calls = []
     for run in runs:
-        statistic, min_step_count = run.statistic, 0
-        for index in statistic.list_kernel_indexes(region):
-            kernel = statistic.kernels[index]
-            address, array = _get_array_list(statistic.snapshot, tile_set, kernel)
-            pointers = statistic.addresses[index], address, *run.locate_buffers(index)
-            calls.append((run, (*pointers, get_scratch_address(kernel), min_step_count, 0), array))
-            min_step_count = kernel.max_step_count + 1
+        statistic, index = run.statistic, int(region == "heavy")
+        kernel = statistic.kernels[index]
+        address, array = _get_array_list(statistic.snapshot, tile_set, kernel)
+        pointers = statistic.addresses[index], address, *run.locate_buffers(index)
+        calls.append((run, (*pointers, get_scratch_address(kernel), 0), array))
     return calls
 
 
@@ -239,28 +271,28 @@ def _call_driver(
     return count, table[:, -1].tolist()
 
 
-def _scan_morsel(runs: Sequence[BoundRun], tile_set: TileSet, morsel: Morsel) -> None:
-    """Add a morsel to runs, which have one snapshot and one partition.
+def _scan_morsel(runs: Sequence[BoundRun], tile_set: TileSet, key: _Pass) -> None:
+    """Add a morsel to runs.
 
     The driver returns to Python only when a run may have reached a limit, within one block of it.
     """
     cpu_time = time.thread_time()
-    blocks = _get_blocks(runs[0].statistic.snapshot, tile_set, runs[0].partition, morsel)
+    blocks = _get_blocks(tile_set, key).table
     while len(blocks) and (runs := [run for run in runs if not run.meter.is_exhausted()]):
-        calls, now = _describe_calls(runs, tile_set, morsel.region), time.monotonic()
+        calls, now = _describe_calls(runs, tile_set, key.morsel.region), time.monotonic()
         end_time = now + min(run.meter.get_remaining_seconds(now) for run in runs)
         count, durations = _call_driver(runs, calls, blocks, end_time)
         cpu_time = _divide_cpu_time([run for run, _, _ in calls], durations, cpu_time)
         blocks = blocks[count:]
 
 
-def _scan_padded_morsel(runs: Sequence[BoundRun], tile_set: TileSet, morsel: Morsel) -> None:
+def _scan_padded_morsel(runs: Sequence[BoundRun], tile_set: TileSet, key: _Pass) -> None:
     """Like _scan_morsel, but each run takes the time of the capacity, or else all that it has left.
 
     So neither a run's CPU time nor the time of its interrupt shows the real time of heavy tiles.
     """
-    cpu_time, end_time, partition = time.thread_time(), time.monotonic(), runs[0].partition
-    capacity, durations = tile_set.get_heavy_capacity(partition.number), list[float]()
+    cpu_time, end_time, durations = time.thread_time(), time.monotonic(), list[float]()
+    blocks, capacity = _get_blocks(tile_set, key)
     for run in runs:
         seconds = run.statistic.count_heavy_seconds(capacity)
         durations.append(min(seconds, run.meter.get_remaining_seconds(end_time)))
@@ -268,16 +300,10 @@ def _scan_padded_morsel(runs: Sequence[BoundRun], tile_set: TileSet, morsel: Mor
         run.meter.cpu_seconds += durations[-1]
         end_time += durations[-1]
     scanned = [run for run in runs if not run.meter.is_interrupted]
-    calls, lines = _describe_calls(scanned, tile_set, morsel.region), _get_eviction_lines()
-    # No row affects the time up to here.
-    end_cpu_time = time.thread_time() + sum(durations) + HEAVY_OVERHEAD_SECONDS * any(capacity)
+    calls = _describe_calls(scanned, tile_set, "heavy")
+    end_cpu_time = time.thread_time() + sum(durations) + HEAVY_OVERHEAD_SECONDS
     if calls:
-        blocks = _get_blocks(runs[0].statistic.snapshot, tile_set, partition, morsel)
         _call_driver(runs, calls, blocks, math.inf)
-    if capacity.pooled_step_count:
-        # One pooled patient's tile can replace the whole cache, which slows the code after it.
-        lines.max()
-        end_cpu_time += _EVICTION_SECONDS
     while time.thread_time() < end_cpu_time:
         pass
     _divide_cpu_time(runs, [1] * len(runs), cpu_time + sum(durations))
@@ -296,18 +322,23 @@ def _divide_cpu_time(runs: Sequence[BoundRun], weights: Sequence[float], cpu_tim
 
 
 def _scan_pairs(pairs: Iterable[tuple[BoundRun, Morsel]], pads_heavy_tiles: bool) -> None:
-    groups: dict[tuple[Snapshot, Partition, Morsel, bool], list[BoundRun]] = {}
+    groups: dict[_Pass, list[BoundRun]] = {}
     for run, morsel in pairs:
-        is_padded = pads_heavy_tiles and morsel.region == "heavy" and run.statistic.pads_heavy_tiles
-        groups.setdefault((run.statistic.snapshot, run.partition, morsel, is_padded), []).append(
-            run
-        )
+        statistic, partition = run.statistic, run.get_partition(morsel.segment_index)
+        if morsel.region == "heavy" and len(statistic.kernels) == 1:
+            continue
+        is_padded = pads_heavy_tiles and morsel.region == "heavy" and statistic.pads_heavy_tiles
+        row_limit = is_padded * statistic.kernels[-1].max_step_count
+        groups.setdefault(_Pass(statistic.snapshot, partition, morsel, row_limit), []).append(run)
     sizes = (run.statistic.scratch_bytes for runs in groups.values() for run in runs)
     reserve_scratch(max(sizes, default=mmap.PAGESIZE))
-    for (snapshot, partition, morsel, is_padded), runs in groups.items():
+    for key, runs in groups.items():
         if remaining := [run for run in runs if not run.meter.is_exhausted()]:
-            tile_set = snapshot.get_tile_set(morsel.segment_index, partition.layout)
-            (_scan_padded_morsel if is_padded else _scan_morsel)(remaining, tile_set, morsel)
+            tile_set = key.snapshot.get_tile_set(key.morsel.segment_index, key.partition.layout)
+            # Only the host of a pool has heights.
+            if key.morsel.region == "light" or len(_get_array(tile_set, HEIGHTS_NAME)):
+                scan = _scan_padded_morsel if key.padded_row_limit else _scan_morsel
+                scan(remaining, tile_set, key)
 
 
 def scan_morsels(
@@ -315,7 +346,7 @@ def scan_morsels(
 ) -> None:
     """Add morsels to runs.
 
-    With pads_heavy_tiles, a heavy morsel takes the CPU time of its public capacity.
+    With pads_heavy_tiles, a heavy morsel takes the counted CPU time of its capacity.
     """
     _scan_pairs(((run, morsel) for morsel in morsels for run in runs), pads_heavy_tiles)
 

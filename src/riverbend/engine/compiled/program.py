@@ -1,8 +1,6 @@
-"""Emits the LLVM IR of a plan: a kernel for light tiles, and one or two for heavy ones."""
+"""Emits the LLVM IR of a plan: a kernel for light tiles, and one for heavy ones."""
 
 import functools
-import math
-import operator
 import time
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from typing import Any, NamedTuple
@@ -14,7 +12,6 @@ from riverbend.engine.compiled.ir.control import (
     ZERO,
     Counter,
     Scalar,
-    branch_if,
     compute_address,
     load_scalar,
     loop_over,
@@ -39,7 +36,8 @@ from riverbend.model.statistic import ParameterDomain
 from riverbend.query.limits import MAX_PATIENT_BYTES
 from riverbend.query.plan import Plan
 from riverbend.storage.snapshot import Snapshot
-from riverbend.storage.tiles.tile_set import HEAVY_ROW_LIMIT, LANE_COUNT, LIGHT_ROW_LIMIT
+from riverbend.storage.tiles.heavy_region import HeavyCapacity, admits_heavy_patients
+from riverbend.storage.tiles.tile_set import LANE_COUNT, LIGHT_ROW_LIMIT
 
 # A kernel with all lanes needs at most this much scratch memory. Otherwise it has one lane.
 MAX_VECTOR_SCRATCH_BYTES = 128 << 20
@@ -47,13 +45,11 @@ MAX_VECTOR_SCRATCH_BYTES = 128 << 20
 CYCLE_SECONDS = 1 / 2.5e9
 # The tiles of a class differ in height by at most this share; see storage/tiles/arrangement.py.
 _CLASS_WIDTH = 1 / 8
-# Tiles up to HEAVY_ROW_LIMIT get their own kernel if the highest cost this much more per step.
-_MIDDLE_KERNEL_RATIO = 1.5
 # A run waits for about this many times what one patient adds to its scan.
 MARGIN_FACTOR = 250
-# The heavy and the pooled steps that a typical worker scans for one run.
-NOMINAL_STEP_COUNTS = 40_000, 40_000
-# Up to this time, those steps are padded in any case, which delays no other statistic's run.
+# The heavy tiles of a typical run.
+NOMINAL_CAPACITY = HeavyCapacity(10_000, 20)
+# Up to this delay, those tiles are padded in any case.
 _MAX_UNCOMPARED_SECONDS = 1.0
 # The most cycles of a lane without a patient, beside those that its kernel counts for a patient.
 _EMPTY_LANE_CYCLES = 1000
@@ -62,8 +58,8 @@ _EMPTY_LANE_CYCLES = 1000
 _CALL_CYCLES, _COLD_INSTRUCTION_CYCLES = 2500, 8
 DRIVER_NAME = "scan_blocks"
 _POINTERS = ("arrays", "arguments", "totals", "scratch")
-_INTEGERS = ("min_step_count", "first_tile", "end_tile")
-_CALL_FIELD_COUNT = len(_POINTERS) + len(_INTEGERS)
+_INTEGERS = ("first_tile", "end_tile", "min_step_count")
+_CALL_FIELD_COUNT = len(_POINTERS) + 2
 _MODULE_SUFFIX = """
 attributes #0 = { nounwind "prefer-vector-width"="512" "min-legal-vector-width"="512" }
 !0 = distinct !{!0, !1}
@@ -74,7 +70,7 @@ attributes #0 = { nounwind "prefer-vector-width"="512" "min-legal-vector-width"=
 class Kernel(NamedTuple):
     """A function with the arguments _POINTERS and _INTEGERS, which adds a range of tiles.
 
-    It skips a tile unless the most steps of a scanned table are min_step_count to max_step_count.
+    One with all lanes for heavy tiles skips no step, and extends each tile to min_step_count.
     """
 
     name: str
@@ -96,7 +92,6 @@ class Kernel(NamedTuple):
     # The most cycles of a tile that need not fall with its height: outside its loops over steps,
     # and for kept pairs.
     constant_cycles: float
-    kept_pair_cycles: float
     instruction_count: int
 
     def read_values(self, totals: NDArray[np.int64]) -> NDArray[np.int64]:
@@ -113,6 +108,22 @@ class Kernel(NamedTuple):
     def count_step_seconds(self) -> float:
         """Return the most time of the highest tile, for each of its steps."""
         return self.count_tile_seconds() / self.max_step_count
+
+    def count_heavy_seconds(self, capacity: HeavyCapacity) -> float:
+        """Return the most time of the tiles that extend_heavy_tiles returns with capacity.
+
+        Of the highest tile's rows, capacity counts all but those of one lane.
+        """
+        cycles = (capacity.tile_count + 2) * (self.constant_cycles + _CALL_CYCLES)
+        cycles += _COLD_INSTRUCTION_CYCLES * self.instruction_count
+        cycles -= self.read_cycles * (1 - 1 / LANE_COUNT)
+        step_count = self.max_step_count + capacity.step_count
+        return cycles * CYCLE_SECONDS + step_count * self.count_step_seconds()
+
+    def count_heavy_patient_seconds(self) -> float:
+        """Return the most that one patient adds to count_heavy_seconds."""
+        seconds = self.count_tile_seconds() + (self.constant_cycles + _CALL_CYCLES) * CYCLE_SECONDS
+        return seconds / LANE_COUNT
 
     def count_patient_seconds(self) -> float:
         """Return the most time that one patient adds to the tiles of the kernel.
@@ -134,10 +145,10 @@ class Kernel(NamedTuple):
 
 
 class Program(NamedTuple):
-    """The kernels in ascending order of max_step_count. The last takes any tile.
+    """The kernel for light tiles and, if the schema admits heavy patients, that for heavy ones.
 
-    The heavy tiles are padded unless its lane_count is 1. Then it takes all of them, and its time
-    counts toward that of one patient.
+    The heavy tiles are padded unless their kernel has one lane. Its time then counts toward that of
+    one patient.
     """
 
     source: str
@@ -145,31 +156,26 @@ class Program(NamedTuple):
 
 
 def _emit_kernel(
-    plan: Plan, snapshot: Snapshot, function: Function, max_step_count: int
+    plan: Plan, snapshot: Snapshot, function: Function, max_step_count: int, is_heavy: bool
 ) -> tuple[Kernel, str]:
-    scans = list_scans(*(item.input for item in plan.aggregations))
+    function.skips_steps = not is_heavy or function.lane_count == 1
     part_count = LANE_COUNT // function.lane_count
-    min_step_count, first, end = (Scalar(f"%{name}") for name in _INTEGERS)
+    first, end, min_step_count = (Scalar(f"%{name}") for name in _INTEGERS)
     with activate_function(function):
         count = Scalar(((end - first) * part_count).operand, is_fixed=True)
         with loop_over(count, 1) as index:
-            reader = TileReader(snapshot, first + index // part_count, max_step_count)
+            tile, minimum = first + index // part_count, min_step_count if is_heavy else None
+            reader = TileReader(snapshot, tile, max_step_count, minimum)
             reader.lane = index & part_count - 1 if part_count > 1 else ZERO
-            heights = map(reader.count_steps, sorted({scan.table_index for scan in scans}))
-            height = functools.reduce(
-                lambda left, right: (left < right).choose(right, left), heights
-            )
-            is_taken = (height + 1 > min_step_count) & (height < max_step_count + 1)
-            with branch_if(Scalar(is_taken.operand, is_fixed=True)):
-                compilers = [
-                    AggregationCompiler(x, reader, max_step_count) for x in plan.aggregations
-                ]
+            compilers = [AggregationCompiler(x, reader, max_step_count) for x in plan.aggregations]
             for compiler in compilers:
                 for tally in compiler.list_tallies():
                     tally.flush_queue((index + 1).equals(count))
-    name = f"scan_{function.lane_count}_{max_step_count}"
+    name = f"scan_{'heavy' if is_heavy else 'light'}_{function.lane_count}"
     parameters = [*(f"ptr noalias %{x}" for x in _POINTERS), *(f"i64 %{x}" for x in _INTEGERS)]
     header = f"define void @{name}({', '.join(parameters)}) #0"
+    cycles = function.cycles_by_frequency.items()
+    constant_cycles = sum(y for x, y in cycles if x < max_step_count / 4)
     kernel = Kernel(
         name,
         function.lane_count,
@@ -184,8 +190,7 @@ def _emit_kernel(
         function.variable_cycles,
         function.lane_cycles,
         function.read_cycles,
-        sum(y for x, y in function.cycles_by_frequency.items() if x < max_step_count / 4),
-        function.kept_pair_cycles,
+        constant_cycles + function.kept_pair_cycles,
         (body := function.render_body()).count("\n"),
     )
     return kernel, f"{header} {{\n{body}\nret void\n}}"
@@ -201,9 +206,9 @@ def _read_clock(buffer: str) -> Scalar:
 def _emit_driver(declarations: dict[str, str]) -> str:
     """Return the function that gives each block of tiles to each of some calls in turn.
 
-    A call is a kernel's address, all its arguments but the last two, which are a block, and the
-    nanoseconds that it has taken. It returns the number of blocks, of which it takes at least one,
-    and no more once the monotonic clock has reached %end_time.
+    A call is a kernel's address, its _POINTERS and the nanoseconds that it has taken. A block is
+    its _INTEGERS. It returns the number of blocks, of which it takes at least one, and no more once
+    the monotonic clock has reached %end_time.
     """
     function = Function("portable", 1, 0)
     function.declarations = declarations
@@ -216,13 +221,14 @@ def _emit_driver(declarations: dict[str, str]) -> str:
             is_in_time = (last_time.read_count() < Scalar("%end_time")) | block.equals(0)
             loop.exit_unless((block < Scalar("%block_count")) & is_in_time)
             block_index.write_count(block + 1)
-            tiles = [load_scalar(compute_address("%blocks", block * 2 + x, 8)) for x in (0, 1)]
+            fields = (block * len(_INTEGERS) + x for x in range(len(_INTEGERS)))
+            integers = [load_scalar(compute_address("%blocks", x, 8)) for x in fields]
             with loop_over(Scalar("%call_count"), 0) as call:
                 indexes = (call * _CALL_FIELD_COUNT + x for x in range(_CALL_FIELD_COUNT))
-                *pointers, minimum, duration = (compute_address("%calls", x, 8) for x in indexes)
+                *pointers, duration = (compute_address("%calls", x, 8) for x in indexes)
                 kernel, *arguments = (emit_effect(f"load ptr, ptr {x}", 0) for x in pointers)
                 operands = [*map("ptr {}".format, arguments)]
-                operands += (f"i64 {item}" for item in (load_scalar(minimum), *tiles))
+                operands += (f"i64 {item}" for item in integers)
                 append_line(f"call void {kernel}({', '.join(operands)})")
                 now = _read_clock(buffer)
                 store_scalar(load_scalar(duration) + now - last_time.read_count(), duration)
@@ -232,36 +238,22 @@ def _emit_driver(declarations: dict[str, str]) -> str:
     return f"define i64 @{DRIVER_NAME}({parameters}) #0 {{\n{function.render_body()}\n}}"
 
 
-def _count_heavy_seconds(middle: Kernel, top: Kernel) -> float:
-    durations = middle.count_step_seconds(), top.count_step_seconds()
-    return float(sum(map(operator.mul, NOMINAL_STEP_COUNTS, durations)))
+def estimate_heavy_delay(kernel: Kernel) -> float:
+    """Return how long a typical run waits because of the heavy tiles of kernel."""
+    if kernel.lane_count == 1:
+        return MARGIN_FACTOR * kernel.count_patient_seconds()
+    margin_seconds = MARGIN_FACTOR * kernel.count_heavy_patient_seconds()
+    return margin_seconds + kernel.count_heavy_seconds(NOMINAL_CAPACITY)
 
 
-def _choose_kernels(
-    emit_kernel: Callable[[int, int], Kernel | None], row_limit: int
-) -> list[Kernel]:
-    """emit_kernel takes a lane count and a step count. It fails if those need too much memory."""
-    light_limit, single = (
-        min(LIGHT_ROW_LIMIT, row_limit),
-        functools.partial(emit_kernel, 1, row_limit),
-    )
-    kernels = [light := emit_kernel(LANE_COUNT, light_limit)]
-    if light and light_limit < row_limit:
-        kernels.append(top := emit_kernel(LANE_COUNT, row_limit))
-        is_steep = (
-            top and top.count_step_seconds() > _MIDDLE_KERNEL_RATIO * light.count_step_seconds()
-        )
-        if is_steep and light_limit < HEAVY_ROW_LIMIT < row_limit:
-            kernels.insert(1, emit_kernel(LANE_COUNT, HEAVY_ROW_LIMIT))
-        seconds = _count_heavy_seconds(kernels[1] or top, top) if top else math.inf
-        if seconds > _MAX_UNCOMPARED_SECONDS and (kernel := single()):
-            is_faster = MARGIN_FACTOR * kernel.count_patient_seconds() < seconds
-            kernels = [light, kernel] if is_faster else kernels
-    if not light:
-        kernels = [single()]
-    if not kernels[-1]:
+def _choose_kernel(emit_kernel: Callable[[int], Kernel | None], is_heavy: bool) -> Kernel:
+    """emit_kernel takes a lane count. It fails if that needs too much memory."""
+    kernels = [kernel := emit_kernel(LANE_COUNT)]
+    if not kernel or (is_heavy and estimate_heavy_delay(kernel) > _MAX_UNCOMPARED_SECONDS):
+        kernels.append(emit_kernel(1))
+    if not any(kernels):
         raise UnsupportedPlanError(f"one patient may need over {MAX_PATIENT_BYTES} bytes")
-    return [kernel for kernel in kernels if kernel]
+    return min(filter(None, kernels), key=estimate_heavy_delay)
 
 
 def emit_program(
@@ -280,18 +272,20 @@ def emit_program(
     row_limit = max(tables[scan.table_index].get_patient_row_limit() for scan in scans)
     sources, declarations = dict[str, str](), dict[str, str]()
 
-    def emit_kernel(lane_count: int, step_count: int) -> Kernel | None:
+    def emit_kernel(is_heavy: bool, lane_count: int) -> Kernel | None:
+        step_count = row_limit if is_heavy else min(row_limit, LIGHT_ROW_LIMIT)
         max_bytes = MAX_VECTOR_SCRATCH_BYTES if lane_count > 1 else MAX_PATIENT_BYTES
         function = Function(instruction_set, lane_count, max_bytes)
         function.declarations = declarations
         try:
-            kernel, source = _emit_kernel(plan, snapshot, function, step_count)
+            kernel, source = _emit_kernel(plan, snapshot, function, step_count, is_heavy)
         except ScratchLimitError:
             return None
         sources[kernel.name] = source
         return kernel
 
     with declare_plan(plan, domains):
-        kernels = _choose_kernels(emit_kernel, row_limit)
+        kinds = [False, True] if admits_heavy_patients(snapshot.schema) else [False]
+        kernels = [_choose_kernel(functools.partial(emit_kernel, x), x) for x in kinds]
     parts = [*(sources[kernel.name] for kernel in kernels), _emit_driver(declarations)]
     return Program("\n".join([*parts, *declarations.values(), _MODULE_SUFFIX]), kernels)

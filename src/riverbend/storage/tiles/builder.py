@@ -9,26 +9,23 @@ from numpy.typing import NDArray
 from riverbend.storage.format import ARRAY_ALIGNMENT, FILE_PADDING
 from riverbend.storage.sorting import mark_changes, sort_rows
 from riverbend.storage.tiles.arrangement import arrange_members
-from riverbend.storage.tiles.heavy_region import compute_capacity
+from riverbend.storage.tiles.heavy_region import admits_heavy_patients, pack_heavy_slots
 from riverbend.storage.tiles.layouts import TileLayout, list_tile_layouts
 from riverbend.storage.tiles.sources import TileSource
 from riverbend.storage.tiles.tile_set import (
-    CAPACITY_NAME,
-    HEAVY_ROW_LIMIT,
+    HEIGHTS_NAME,
     LANE_COUNT,
-    LIGHT_ROW_LIMIT,
     PARTITIONS_NAME,
     SEEDS_NAME,
     Arrays,
     TileSet,
+    get_heavy_steps_name,
     get_offsets_name,
     get_presence_name,
     list_column_array_names,
 )
 
 _NO_ROW = 2**31 - 1
-# With a patient_row_limit of 100,000, filling the pool took 3 GB and 4 s for any `omop` dataset.
-_MAX_FILLED_ROW_LIMIT = 20_000
 
 
 class _Members(NamedTuple):
@@ -47,56 +44,44 @@ class TileBuilder:
     """Builds one segment's arrays in one layout.
 
     The order follows from the snapshot alone, so that replicas can divide the tiles among them.
-    With fills_pool, empty steps follow the last tile until the pool has the size of its capacity.
-    Otherwise the time of a load would show one pooled patient, who can add half a million slots.
     """
 
-    def __init__(
-        self, source: TileSource, segment_index: int, layout: TileLayout, fills_pool: bool = False
-    ) -> None:
-        self._source, self._layout = source, layout
+    def __init__(self, source: TileSource, segment_index: int, layout: TileLayout) -> None:
+        self._layout = layout
         layout_number = list_tile_layouts(source.manifest.schema).index(layout)
-        self._patients = source.select_patients(segment_index, layout_number)
+        self._patients = source.select_patients(segment_index)
         self._members = members = (
             self._list_index_members() if layout.index_column else self._list_patients()
         )
         # The argument of arrangement.py needs an independent order in each partition.
         key = b"riverbend/tiles/%d/%d/%b" % (segment_index, layout_number, source.row_digest)
         ranks = np.frombuffer(hashlib.shake_128(key).digest(8 * len(members.patients)), "<i8")
-        is_pooled = self._patients.pooled_heights.take(members.patients) > 0
         self._lanes, partition_bounds = arrange_members(
             list(members.row_counts.values()),
-            is_pooled,
             members.partitions,
             layout.count_partitions(),
             ranks & 2**63 - 1,
+            self._patients.is_host and admits_heavy_patients(source.manifest.schema),
         )
         self._lane_counts = {
             name: _take_or_zero(counts, self._lanes).reshape(-1, LANE_COUNT)
             for name, counts in members.row_counts.items()
         }
         seeds = self._patients.read_seeds().take(members.patients)
-        heavy_capacities = self._list_capacities(
-            is_pooled, b"%d/%d" % (segment_index, layout_number)
-        )
-        pooled_capacity = self._compute_pooled_capacity()
-        # The arrays that belong to no one table, and every table's offsets.
+        self._light_count = light_count = int(partition_bounds[layout.count_partitions()])
+        heavy_counts = [counts[light_count:] for counts in self._lane_counts.values()]
+        # The arrays that belong to no one table, and those that locate every table's steps.
         self.structure: Arrays = {
             SEEDS_NAME: _take_or_zero(seeds, self._lanes),
             PARTITIONS_NAME: partition_bounds,
-            CAPACITY_NAME: np.ravel([(x, pooled_capacity) for x in heavy_capacities]).astype("<u4"),
+            HEIGHTS_NAME: np.max(heavy_counts, axis=0).ravel().astype("<u4"),
         }
-        pooled_tiles = _take_or_zero(is_pooled, self._lanes).reshape(-1, LANE_COUNT).any(axis=1)
-        tables = source.manifest.schema.list_tables()
-        limits = {table.table: table.get_patient_row_limit() for table in tables}
-        fills_pool &= max(limits.values()) <= _MAX_FILLED_ROW_LIMIT
-        # By table.
-        self._empty_step_counts: dict[str, int] = {}
+        self._heavy_slots = {}
         for name, counts in self._lane_counts.items():
-            heights = counts.max(axis=1, initial=0)
-            self.structure[get_offsets_name(name)] = np.append(0, heights.cumsum()).astype("<u4")
-            step_count = fills_pool * pooled_capacity * limits[name] // max(limits.values())
-            self._empty_step_counts[name] = max(step_count - int(heights[pooled_tiles].sum()), 0)
+            offsets = np.append(0, counts.max(axis=1, initial=0).cumsum())
+            slots = pack_heavy_slots(counts[light_count:], LANE_COUNT * int(offsets[light_count]))
+            self.structure[get_offsets_name(name)] = offsets.astype("<u4")
+            self.structure[get_heavy_steps_name(name)], self._heavy_slots[name] = slots.steps, slots
         # By table, per slot: its row, or _NO_ROW. Only the last table's is kept.
         self._slot_rows: Arrays = {}
 
@@ -114,57 +99,27 @@ class TileBuilder:
             zip(list_column_array_names(table_name, column), planes or [codes], strict=True)
         )
 
-    def omit_empty_steps(self, table_name: str, arrays: Arrays) -> Arrays:
-        """Return a result of build_arrays without the steps that fill the pool."""
-        step_count = int(self.structure[get_offsets_name(table_name)][-1])
-        total_count = max(step_count + self._empty_step_counts[table_name], 1)
-        return {name: x[: len(x) * step_count // total_count] for name, x in arrays.items()}
-
     def _locate_rows(self, table_name: str) -> NDArray[Any]:
         offsets = self.structure[get_offsets_name(table_name)].astype(np.int32)
-        # The empty steps are one more tile, which has no members.
-        heights = np.append(np.diff(offsets), self._empty_step_counts[table_name])
-        first_entries, lane_counts = (
-            np.pad(item.reshape(-1, LANE_COUNT), [(0, 1), (0, 0)])
-            for item in (
-                _take_or_zero(self._members.first_entries[table_name], self._lanes),
-                self._lane_counts[table_name],
-            )
-        )
-        tiles = np.repeat(np.arange(len(heights)), heights)
+        first_entries = _take_or_zero(self._members.first_entries[table_name], self._lanes)
+        counts, heavy = self._lane_counts[table_name], self._heavy_slots[table_name]
+        tiles = np.repeat(np.arange(self._light_count), np.diff(offsets[: self._light_count + 1]))
         ordinals = (np.arange(len(tiles), dtype=np.int32) - offsets.take(tiles))[:, None]
-        rows = first_entries.take(tiles, axis=0)
-        rows += ordinals
-        if self._members.rows is not None and len(self._members.rows):
-            rows = self._members.rows.take(rows, mode="clip")
-        rows = rows.astype(np.intp, copy=False)
-        np.copyto(rows, _NO_ROW, where=ordinals >= lane_counts.take(tiles, axis=0))
-        return rows.ravel()
+        light_count, heavy_count = LANE_COUNT * len(tiles), len(heavy.lanes)
+        rows = np.full(light_count + heavy_count + -heavy_count % LANE_COUNT, _NO_ROW, np.intp)
 
-    def _list_capacities(self, is_pooled: NDArray[Any], name: bytes) -> list[int]:
-        """Return each partition's HeavyCapacity.step_count. A row is in one partition a layout."""
-        schema, members = self._source.manifest.schema, self._members
-        heights = np.max(list(members.row_counts.values()), axis=0)
-        heavy = np.flatnonzero((heights > LIGHT_ROW_LIMIT) & ~is_pooled)
-        partition_count = self._layout.count_partitions()
-        sums = np.bincount(members.partitions.take(heavy), heights.take(heavy), partition_count)
-        row_limit = max(schema.get_table(x).get_patient_row_limit() for x, _ in self._layout.tables)
-        if row_limit <= LIGHT_ROW_LIMIT:
-            return [0] * partition_count
-        limits = min(row_limit, HEAVY_ROW_LIMIT), len(list_tile_layouts(schema))
-        return [
-            compute_capacity(int(item), *limits, b"%b/%d/%b" % (name, index, self._source.secret))
-            for index, item in enumerate(sums)
-        ]
+        def write_rows(first_slot: int, entries: Any, ordinals: Any, row_counts: Any) -> None:
+            entries += ordinals
+            if self._members.rows is not None and len(self._members.rows):
+                entries = self._members.rows.take(entries, mode="clip")
+            target = rows[first_slot:][: entries.size].reshape(entries.shape)
+            np.copyto(target, entries, where=ordinals < row_counts)
 
-    def _compute_pooled_capacity(self) -> int:
-        """No member is higher than her patient, so one capacity holds in all layouts."""
-        patients, tables = self._patients, self._source.manifest.schema.list_tables()
-        row_limit = max(table.get_patient_row_limit() for table in tables)
-        if row_limit <= HEAVY_ROW_LIMIT or not patients.hosted_pool:
-            return 0
-        secret = b"pool %d/%b" % (patients.hosted_pool.start, self._source.secret)
-        return compute_capacity(int(patients.pooled_heights.sum()), row_limit, 1, secret)
+        light_entries = first_entries.reshape(-1, LANE_COUNT).take(tiles, axis=0)
+        write_rows(0, light_entries, ordinals, counts.take(tiles, axis=0))
+        lanes = heavy.lanes + LANE_COUNT * self._light_count
+        write_rows(light_count, first_entries.take(lanes), heavy.ordinals, counts.take(lanes))
+        return rows
 
     def _list_patients(self) -> _Members:
         patients = np.flatnonzero(self._patients.is_selected)

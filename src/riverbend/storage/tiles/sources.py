@@ -10,8 +10,7 @@ from riverbend.storage.format import Manifest, StoredColumn, get_bit_width
 from riverbend.storage.mapped_segment import MappedSegment
 from riverbend.storage.thresholds import derive_threshold_secret
 from riverbend.storage.tiles.heavy_region import list_pools
-from riverbend.storage.tiles.layouts import list_tile_layouts
-from riverbend.storage.tiles.tile_set import HEAVY_ROW_LIMIT
+from riverbend.storage.tiles.tile_set import LIGHT_ROW_LIMIT
 
 
 class StoredTable(NamedTuple):
@@ -48,14 +47,14 @@ class TileSource:
             for name, segment in segments.items()
         }
         heights = np.max([np.diff(item) for item in offsets.values()], axis=0)
-        heights[heights <= HEAVY_ROW_LIMIT] = 0
+        heights[heights <= LIGHT_ROW_LIMIT] = 0
         heights[: self._find_first_candidate(segment_index) - first_patient] = 0
         return _Suffix(segment_index, first_patient, offsets, heights)
 
     def _find_first_candidate(self, segment_index: int) -> int:
-        """Row counts ascend, so no earlier patient exceeds HEAVY_ROW_LIMIT."""
+        """Row counts ascend, so no earlier patient exceeds LIGHT_ROW_LIMIT."""
         segment = self.manifest.segments[segment_index]
-        return max(segment.patient_count - segment.row_count // HEAVY_ROW_LIMIT, 0)
+        return max(segment.patient_count - segment.row_count // LIGHT_ROW_LIMIT, 0)
 
     @functools.cached_property
     def _pooled_suffixes(self) -> list[_Suffix]:
@@ -68,32 +67,29 @@ class TileSource:
             suffixes.append(_Suffix(index, suffix.first_patient + count, offsets, heights))
         return suffixes
 
-    def select_patients(self, segment_index: int, layout_number: int) -> "SourcePatients":
+    def select_patients(self, segment_index: int) -> "SourcePatients":
         """Return a segment's patients that are not pooled, and the pool that it hosts, if any."""
         suffixes = self._pooled_suffixes
         height_sum = sum(int(item.pooled_heights.sum()) for item in suffixes)
         pools = list_pools(height_sum, len(suffixes), b"pools" + self.secret)
         pool = next(item for item in pools if segment_index in item)
-        # Each layout has another host, so that replicas which divide the segments share the work.
-        layout_count = len(list_tile_layouts(self.manifest.schema))
-        is_host = segment_index == pool[layout_number * len(pool) // layout_count]
+        is_host = segment_index == pool.start
         guests = [suffixes[index] for index in pool if is_host and index != segment_index]
         selected = [self._read_suffix(segment_index, 0), *guests]
-        return SourcePatients(self.tables, selected, pool if is_host else range(0))
+        return SourcePatients(self.tables, selected, is_host)
 
 
 class SourcePatients:
     """Patients and rows of several segments, numbered consecutively."""
 
     def __init__(
-        self, tables: dict[str, StoredTable], suffixes: list[_Suffix], hosted_pool: range
+        self, tables: dict[str, StoredTable], suffixes: list[_Suffix], is_host: bool
     ) -> None:
-        self._tables, self._suffixes, self.hosted_pool = tables, suffixes, hosted_pool
-        # Per patient, as in _Suffix.
-        self.pooled_heights = np.concatenate([item.pooled_heights for item in suffixes])
-        is_own = np.arange(len(self.pooled_heights)) < len(suffixes[0].pooled_heights)
+        self._tables, self._suffixes, self.is_host = tables, suffixes, is_host
+        pooled_heights = np.concatenate([item.pooled_heights for item in suffixes])
+        is_own = np.arange(len(pooled_heights)) < len(suffixes[0].pooled_heights)
         # The others are in the tiles of another segment.
-        self.is_selected = np.where(self.pooled_heights, bool(hosted_pool), is_own)
+        self.is_selected = np.where(pooled_heights, is_host, is_own)
 
     def read_seeds(self) -> NDArray[Any]:
         """Return each patient's seed."""

@@ -3,25 +3,25 @@
 A tile has LANE_COUNT lanes, each with one patient or none. For each table it has as many steps as
 its patients have rows at most, and step j holds row j of each of them, in `_ordinal` order. A
 patient has the same tile and lane in all tables, and a tile may have no steps in a table. A slot
-is one lane of one step, and has the index step * LANE_COUNT + lane. Codes are as in format.py.
+is one lane of one step. Codes are as in format.py.
 
     seeds           16 bits, per lane of each tile: the patient's seed, or 0
-    partitions      32 bits, two per partition and one more: its first light and first heavy tile
-    capacity        32 bits, two per partition: its HeavyCapacity
+    partitions      32 bits: each partition's first light tile, each one's first heavy tile, the end
+    heights         32 bits, per lane of each heavy tile: the patient's most rows in a table, or 0
     TABLE/offsets   32 bits, per tile and one more: the tile's first step
+    TABLE/#heavy    32 bits, two per heavy step: its first slot, and the bits of its rows' lanes
     TABLE/#present  bitmap, per slot: set if the slot has a row. Those are a lane's first steps.
     TABLE/NAME      get_bit_width(value_count) bits, per slot: the code, if plane_count is 0
     TABLE/NAME#B    bitmap, per slot: bit B of the codes of any other column
 
-A bitmap is one 32-bit word per step, whose bit i is lane i. A slot without a row has the code 0.
-Steps without any row may follow the last tile.
+A bitmap has 32-bit words, whose lowest bit comes first. A slot without a row has the code 0.
 Every column is dense, and the month column is left out. Each array starts at a multiple of
 ARRAY_ALIGNMENT bytes, and is followed by at least FILE_PADDING readable bytes.
 
-A patient is heavy in a partition if she has over LIGHT_ROW_LIMIT rows of a table there. So a light
-tile has at most that many steps in each table. A patient with over HEAVY_ROW_LIMIT rows of a table
-is in the last heavy tiles of every partition that has a row of hers, and may be in those of another
-segment; see heavy_region.py. They have at most patient_row_limit steps.
+A patient is heavy in a partition if she has over LIGHT_ROW_LIMIT rows of a table there. A light
+step's slots have the indexes step * LANE_COUNT + lane. The heavy tiles follow all light ones, and
+their steps lack the slots after their last row. Only a segment that hosts a pool has heavy tiles,
+of which each partition's first is empty; see heavy_region.py.
 """
 
 from collections.abc import Callable, Hashable
@@ -35,8 +35,8 @@ from numpy.typing import NDArray
 from riverbend.storage.format import ARRAY_ALIGNMENT, FILE_PADDING, StoredColumn
 
 LANE_COUNT = 32
-LIGHT_ROW_LIMIT, HEAVY_ROW_LIMIT = 128, 512
-SEEDS_NAME, PARTITIONS_NAME, CAPACITY_NAME = "seeds", "partitions", "capacity"
+LIGHT_ROW_LIMIT = 384
+SEEDS_NAME, PARTITIONS_NAME, HEIGHTS_NAME = "seeds", "partitions", "heights"
 # A chunk starts with the name, type and length of each array, in JSON that spaces fill up.
 _HEADER_BYTES = 4096
 
@@ -54,6 +54,11 @@ def get_presence_name(table: str) -> str:
     return f"{table}/#present"
 
 
+def get_heavy_steps_name(table: str) -> str:
+    """Return the name of the array that locates each heavy step of table."""
+    return f"{table}/#heavy"
+
+
 def list_column_array_names(table: str, column: StoredColumn) -> list[str]:
     """Return the name of the array of a column's codes, or of its planes from the lowest bit."""
     name = f"{table}/{column.name}"
@@ -65,15 +70,6 @@ class TileRanges(NamedTuple):
 
     light: range
     heavy: range
-
-
-class HeavyCapacity(NamedTuple):
-    """Public bounds on the steps of a partition's heavy tiles, if each counts its highest table."""
-
-    # Of those whose patients have at most HEAVY_ROW_LIMIT rows. Each exceeds LIGHT_ROW_LIMIT steps.
-    step_count: int
-    # Of the others, even if each counts at least HEAVY_ROW_LIMIT steps. Most segments have 0.
-    pooled_step_count: int
 
 
 @dataclass(frozen=True)
@@ -98,12 +94,15 @@ class TileSet:
 
     def locate_partition(self, partition: int = 0) -> TileRanges:
         """Return the tiles of partition. The base layout has only partition 0."""
-        first_light, first_heavy, end = self.arrays[PARTITIONS_NAME][2 * partition :][:3].tolist()
-        return TileRanges(range(first_light, first_heavy), range(first_heavy, end))
+        bounds = self.arrays[PARTITIONS_NAME]
+        firsts = partition, len(bounds) // 2 + partition
+        return TileRanges(*(range(*bounds[first : first + 2].tolist()) for first in firsts))
 
-    def get_heavy_capacity(self, partition: int = 0) -> HeavyCapacity:
-        """Return the capacity of partition."""
-        return HeavyCapacity(*self.arrays[CAPACITY_NAME][2 * partition :][:2].tolist())
+    def get_heavy_heights(self, partition: int = 0) -> NDArray[Any]:
+        """Return the heights in partition, by heavy tile and lane."""
+        tiles, first_tile = (self.locate_partition(item).heavy for item in (partition, 0))
+        heights = self.arrays[HEIGHTS_NAME].reshape(-1, LANE_COUNT)
+        return heights[tiles.start - first_tile.start :][: len(tiles)]
 
 
 def encode_arrays(arrays: Arrays) -> list[bytes | memoryview]:

@@ -20,7 +20,6 @@ from riverbend.storage.format import SnapshotError
 from riverbend.storage.huge_pages import allocate_huge_pages
 from riverbend.storage.sealed_chunks import EXHAUSTION_ERRORS
 from riverbend.storage.snapshot import Snapshot, read_manifest
-from riverbend.storage.thresholds import is_small_snapshot
 from riverbend.storage.tiles.builder import TileBuilder
 from riverbend.storage.tiles.chunks import COUNT_BYTES, DerivedChunks, TileTask
 from riverbend.storage.tiles.layouts import list_tile_layouts
@@ -56,15 +55,12 @@ def _write_chunks(task: TileTask, descriptors: list[int]) -> Iterator[CheckedRan
     for number, targets in itertools.groupby(pairs, lambda item: item[0].layout_number):
         assert number is not None
         layout = list_tile_layouts(snapshot.schema)[number]
-        builder = TileBuilder(snapshot.tile_source, task.segment_index, layout, fills_pool=True)
+        builder = TileBuilder(snapshot.tile_source, task.segment_index, layout)
         for group, descriptor in targets:
             arrays = builder.structure
             if group.table_index is not None:
                 table_name = snapshot.schema.list_tables()[group.table_index].table
                 arrays = builder.build_arrays(table_name, group.column)
-                # Beside a small snapshot's rows, hers would also show in the time of each mapping.
-                if not is_small_snapshot(snapshot.manifest):
-                    arrays = builder.omit_empty_steps(table_name, arrays)
             yield _write_arrays(descriptor, arrays, uses_huge_pages(snapshot.manifest, group))
 
 

@@ -65,6 +65,8 @@ class Function:
         # The cycles for kept pairs, of which a low tile can have as many as a high one.
         self.kept_pair_cycles = 0.0
         self.is_discarding = False
+        # If not, code that no lane needs runs anyway, so that few values affect its time.
+        self.skips_steps = True
         # The offset and the size of each scratch array.
         self.scratch_arrays: list[tuple[int, int]] = []
         self.scratch_bytes = self.total_count = 0

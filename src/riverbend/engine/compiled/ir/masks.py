@@ -5,7 +5,7 @@ import operator
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-from riverbend.engine.compiled.ir.control import Scalar, widen_scalar
+from riverbend.engine.compiled.ir.control import ONE, Scalar, widen_scalar
 from riverbend.engine.compiled.ir.function import (
     OPERATION_CYCLES,
     Element,
@@ -74,6 +74,10 @@ class Mask:
     def test_any(self) -> Scalar:
         """Return the condition that a lane is set."""
         return self.pack_bits() > 0
+
+    def test_needed(self) -> Scalar:
+        """Return the condition under which to run code that only the set lanes need."""
+        return self.test_any() if get_function().skips_steps else ONE
 
 
 TRUE, FALSE = Mask("splat (i1 true)"), Mask("zeroinitializer")

@@ -11,11 +11,15 @@ from riverbend.engine.compiled.ir.masks import TRUE, Mask
 from riverbend.engine.compiled.ir.values import (
     Value,
     broadcast_scalar,
-    reduce_maximum,
     select_value,
 )
 from riverbend.engine.compiled.operators.join_conditions import JoinSides
-from riverbend.engine.compiled.operators.rows import Rows, create_single_rows, list_columns
+from riverbend.engine.compiled.operators.rows import (
+    Rows,
+    count_needed_steps,
+    create_single_rows,
+    list_columns,
+)
 from riverbend.engine.compiled.scalars.expressions import Row, evaluate, find_expression
 from riverbend.engine.compiled.scalars.lookups import look_up
 from riverbend.engine.compiled.scalars.tabulation import (
@@ -177,7 +181,7 @@ def _look_up_matches(
         indexes = look_up(starts + rank, Derived(_flatten_matches, matches), 0, last_index)
         return table.read_row(indexes.with_range(0, last_index), rank < counts)
 
-    step_count = reduce_maximum(counts).limit(max_count)
+    step_count = count_needed_steps(counts, max_count)
     return Rows(step_count, max_count, read_row, is_dense=True)
 
 

@@ -173,16 +173,17 @@ def _reduce_runs(rows: Rows, keys: Sequence[Expression], aggregates: Sequence[Ag
         values = [*key_values, *(accumulator.read_result() for accumulator in accumulators)]
         return dict(zip([*keys, *outputs], values, strict=True))
 
-    with rows.iterate_rows() as (_, row):
+    with rows.iterate_rows() as (step, row):
         detector = ChangeDetector([evaluate(key, row) for key in keys], row.mask)
         accumulators = [create_accumulator(item, rows, row, False) for item in aggregates]
         writer.append_step(
             detector.changes & detector.had_rows, list_values(detector.read_previous_keys())
         )
+        # The first step ends no group.
+        writer.limit_steps(step)
         for accumulator in accumulators:
             accumulator.reset_lanes(detector.changes)
             accumulator.add_row()
     has_rows, last_keys = detector.read_last_keys()
     writer.append_step(has_rows, list_values(last_keys))
-    # The first step ends no group.
     return replace(writer.finish_rows(), max_step_count=rows.max_step_count)

@@ -13,7 +13,6 @@ from riverbend.engine.compiled.ir.memory import create_integer_register
 from riverbend.engine.compiled.ir.values import (
     Value,
     clamp_value,
-    reduce_maximum,
     select_value,
 )
 from riverbend.engine.compiled.operators.join_conditions import JoinSides, Search, plan_search
@@ -25,6 +24,7 @@ from riverbend.engine.compiled.operators.rows import (
     Rows,
     RowWriter,
     compute_columns,
+    count_needed_steps,
     list_variables,
 )
 from riverbend.engine.compiled.operators.searched_joins import SortedRows
@@ -123,7 +123,7 @@ def search_kept_pairs(
     bound.start_cycles = get_function().count_cycles()
     max_kept_count = min(bound.limit, max_count)
     steps = Rows(
-        reduce_maximum(kept_count).limit(max_kept_count), max_kept_count, lambda _: Row(TRUE, {})
+        count_needed_steps(kept_count, max_kept_count), max_kept_count, lambda _: Row(TRUE, {})
     )
     numbered = replace(steps, read_row=steps.read_numbered_row)
     return compute_columns(

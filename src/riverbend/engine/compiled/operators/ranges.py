@@ -90,7 +90,7 @@ class UnorderedTable:
             self.packing = create_packing(codes)
             (word,) = self.packing.pack_codes(codes)
             self._arrays.store_words(step, [select_value(row.mask, word, word.high)])
-            length.write_count(step + row.mask.test_any())
+            length.write_count(step + row.mask.test_needed())
         self._length = length.read_count()
         _end_records(self._arrays, self._length, [word])
 

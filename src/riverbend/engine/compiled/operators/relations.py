@@ -176,10 +176,10 @@ class RelationCompiler:
         right_inputs = _select_columns(node.right, *inputs, *outputs)
         if node.kind == "semi" and not conditions and not isinstance(node.right, Values):
             has_match = group_rows(self._lower_input(node.right), (), ()).read_row(ZERO).mask
-            left = self._lower_if(has_match.test_any(), node.left, *needed)
+            left = self._lower_if(has_match.test_needed(), node.left, *needed)
             return left.select_rows(lambda _: has_match)
         left = self.lower_relation(node.left, left_inputs)
-        has_rows = left.read_row(ZERO).mask.test_any() if left.is_single else left.step_count > 0
+        has_rows = left.read_row(ZERO).mask.test_needed() if left.is_single else left.step_count > 0
         right = self._lower_if(has_rows, node.right, *right_inputs)
         if is_expanding and RANK in needed and not right.is_single:
             left = order_rows(left, left_inputs)

@@ -17,7 +17,7 @@ from riverbend.engine.compiled.ir.control import (
 from riverbend.engine.compiled.ir.function import Anchor, discard_lines, get_function
 from riverbend.engine.compiled.ir.masks import Mask, intersect_masks
 from riverbend.engine.compiled.ir.memory import IndexArray, ValueArray, VectorArray
-from riverbend.engine.compiled.ir.values import Value, broadcast_scalar, to_value
+from riverbend.engine.compiled.ir.values import Value, broadcast_scalar, reduce_maximum, to_value
 from riverbend.engine.compiled.scalars.expressions import (
     ColumnReader,
     InvariantReader,
@@ -135,6 +135,12 @@ def create_single_rows(row: Row) -> Rows:
     return Rows(ONE, 1, lambda _: Row(row.mask, readers), is_single=True, is_dense=True)
 
 
+def count_needed_steps(row_counts: Value, max_count: int) -> Scalar:
+    """Return enough steps for each lane's row count, which is at most max_count."""
+    is_variable = get_function().skips_steps
+    return reduce_maximum(row_counts).limit(max_count) if is_variable else Scalar(str(max_count))
+
+
 def test_conditions(conditions: Iterable[Expression], row: Row) -> Mask:
     """Return the lanes in which all conditions are TRUE."""
     return intersect_masks(test_condition(item, row) for item in conditions)
@@ -185,7 +191,7 @@ def compute_columns(
 
 
 class RowWriter:
-    """Appends steps to a new relation. It drops the steps without rows, but has no branch."""
+    """Appends steps to a new relation. It may drop those without rows, but has no branch."""
 
     def __init__(self, max_step_count: int) -> None:
         self._max_step_count, self._count = max_step_count, Counter()
@@ -200,8 +206,13 @@ class RowWriter:
         step = self.get_next_step()
         self._masks.store_operand(step, mask.operand)
         self._values.store_values(step, values)
-        self._count.write_count(step + mask.test_any())
+        self._count.write_count(step + mask.test_needed())
         return step
+
+    def limit_steps(self, count: Scalar) -> None:
+        """Drop the steps from count on, which have no rows, in a function that skips none."""
+        if not get_function().skips_steps:
+            self._count.write_count(self.get_next_step().limit(count))
 
     def finish_rows(self) -> Rows:
         """Return the steps in the order in which they were appended."""

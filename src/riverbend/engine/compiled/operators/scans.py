@@ -1,9 +1,9 @@
 """Reads the stored columns of one tile. storage/tiles/tile_set.py describes the arrays."""
 
-from collections.abc import Callable, Hashable, Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import replace
 from functools import partial
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from riverbend.engine.compiled.ir.control import (
     ONE,
@@ -48,12 +48,13 @@ from riverbend.storage.snapshot import Snapshot
 from riverbend.storage.tiles.tile_set import (
     LANE_COUNT,
     SEEDS_NAME,
+    get_heavy_steps_name,
     get_offsets_name,
     get_presence_name,
     list_column_array_names,
 )
 
-_PREFETCH_BYTES, _CACHE_LINE_BYTES = 2048, 64
+_PREFETCH_BYTES, _CACHE_LINE_BYTES, _HEAVY_STEP_BYTES = 2048, 64, 8
 # One core's share of the bandwidth of main memory, and of the last cache.
 _BYTES_PER_CYCLE, _CACHED_BYTES_PER_CYCLE = 4, 12
 # All columns of a tile up to this high stay in the second-level cache.
@@ -73,9 +74,16 @@ class StoredArray(NamedTuple):
 
 
 class StepCount(NamedTuple):
-    """Stands for the number of steps that all of a table's arrays have in a segment."""
+    """Stands for the number of whole steps that all of a table's arrays have in a segment."""
 
     table: str
+
+
+class HeavyStepBound(NamedTuple):
+    """Stands for the first of a table's heavy steps in a segment, or for their number."""
+
+    table: str
+    kind: Literal["first", "count"]
 
 
 class NullCode(NamedTuple):
@@ -108,34 +116,54 @@ def _count_own_steps(count: Scalar, max_count: int, read_row: Callable[[Scalar],
 class TileReader:
     """Reads one tile, of which a function with one lane reads only the patient in `lane`.
 
-    No table has more than max_step_count steps in a tile that is read.
+    No table has more than max_step_count steps in a tile that is read. A heavy tile has a
+    min_step_count, to which empty steps extend each table.
     """
 
-    def __init__(self, snapshot: Snapshot, tile: Scalar, max_step_count: int) -> None:
+    def __init__(
+        self, snapshot: Snapshot, tile: Scalar, max_step_count: int, min_step_count: Scalar | None
+    ) -> None:
         self._snapshot, self._tile, self._max_step_count = snapshot, tile, max_step_count
+        self._min_step_count, self._is_heavy = min_step_count or ZERO, min_step_count is not None
         self._tables = [snapshot.get_table(item.table) for item in snapshot.schema.list_tables()]
         self.lane = ZERO
         # By table: a position in the first loop over all its steps, and the step there.
         self._streams: dict[str, tuple[Anchor, Scalar]] = {}
 
     def count_steps(self, table_index: int) -> Scalar:
-        """Return the number of steps of a table."""
-        return self._locate_steps(table_index)[1]
+        """Return the number of steps of a table, with those that extend it."""
+        count, minimum = self._locate_steps(table_index)[1], self._min_step_count
+        return (count < minimum).choose(minimum, count) if self._is_heavy else count
 
     def _locate_steps(self, table_index: int) -> tuple[Scalar, Scalar]:
+        """Return the first step and the number of stored ones. Heavy steps count from 0."""
         name = self._tables[table_index].schema.table
 
         def load_offsets() -> tuple[Scalar, Scalar]:
-            array, total = pass_array(get_offsets_name(name)), pass_array_length(StepCount(name))
-            addresses = (compute_address(array, self._tile + index, 4) for index in (0, 1))
-            first, end = (load_scalar(address, "i32").limit(total) for address in addresses)
-            return first, replace((end - first).limit(total - first), is_fixed=True)
+            array = pass_array(get_offsets_name(name))
+            steps = [load_scalar(compute_address(array, self._tile + x, 4), "i32") for x in (0, 1)]
+            if self._is_heavy:
+                steps = [x - pass_array_length(HeavyStepBound(name, "first")) for x in steps]
+            key = HeavyStepBound(name, "count") if self._is_heavy else StepCount(name)
+            total = pass_array_length(key)
+            first, end = (step.limit(total) for step in steps)
+            return first, (end - first).limit(total - first)
 
         return memoize((self, name), load_offsets)
 
+    def _read_heavy_step(self, table: str, step: Scalar, is_stored: Scalar) -> tuple[Scalar, Mask]:
+        """Return a step's first slot, and its lanes with a row. The others have any codes."""
+        entry = compute_address(pass_array(get_heavy_steps_name(table)), step, _HEAVY_STEP_BYTES)
+        add_cycles(_HEAVY_STEP_BYTES / _BYTES_PER_CYCLE)
+        slot, bits = (load_scalar(compute_address(entry, x, 4), "i32") for x in (0, 1))
+        slot = slot.limit(pass_array_length(StepCount(table)) * LANE_COUNT)
+        return slot, unpack_bits(is_stored.choose(bits, 0) >> self.lane)
+
     def read_seeds(self) -> Value:
         """Return each patient's seed."""
-        return self._load_codes(SEEDS_NAME, self._tile, 16, 2**16 - 1)
+        add_cycles(2 * LANE_COUNT / _BYTES_PER_CYCLE)
+        address = compute_address(pass_array(SEEDS_NAME), self._tile, 2 * LANE_COUNT)
+        return self._load_codes(address, 16, 2**16 - 1)
 
     def scan_rows(self, admitted: Mask, row_limits: Mapping[int, int], scan: Scan) -> Rows:
         """Return the rows of the patients in admitted, who are within row_limits by a scan's id."""
@@ -148,19 +176,22 @@ class TileReader:
         def read_row(index: Scalar) -> Row:
             # The arrays are padded, so the step after the last one is readable.
             step = first + index.limit(count)
-            self._start_stream(name, step, max_count)
-            mask = self._load_plane(name, "", get_presence_name(name), step) & admitted
+            if self._is_heavy:
+                step, mask = self._read_heavy_step(name, step, index < count)
+            else:
+                self._start_stream(name, step, max_count)
+                mask = self._load_plane(name, "", get_presence_name(name), step)
             readers: dict[Expression, ColumnReader] = {
                 column: partial(self._load_column, table, table.columns[source], step)
                 for column, source in zip(scan.columns, scan.sources, strict=True)
             }
             readers[ORDINAL] = partial(broadcast_scalar, index, 0, max_count - 1)
-            return Row(mask, readers)
+            return Row(mask & admitted, readers)
 
         if max_count == 1:
             row = read_row(ZERO)
             return create_single_rows(row.select_lanes(broadcast_scalar(count, 0, 1) > 0))
-        step_count = count.limit(max_count)
+        step_count = self.count_steps(scan.table_index).limit(max_count)
         if get_function().lane_count == 1:
             step_count = _count_own_steps(step_count, max_count, read_row)
         return Rows(replace(step_count, is_fixed=True), max_count, read_row, is_dense=True)
@@ -172,6 +203,13 @@ class TileReader:
         if is_whole and max_step_count <= _MAX_CACHED_STEP_COUNT and table not in self._streams:
             self._streams[table] = Anchor(), step
 
+    def _locate_step(self, array: StoredArray, step: Scalar) -> str:
+        """Return the address of a light step, or of the byte with a heavy step's first slot."""
+        base, slot_bytes = pass_array(array), array.step_bytes // LANE_COUNT
+        if not self._is_heavy:
+            return compute_address(base, step, array.step_bytes)
+        return compute_address(base, step if slot_bytes else step >> 3, slot_bytes or 1)
+
     def _fetch_step(self, array: StoredArray, step: Scalar) -> None:
         """Have the table's first loop prefetch array, so that no loop that skips steps waits."""
 
@@ -182,7 +220,7 @@ class TileReader:
             cycles = share * array.step_bytes / _BYTES_PER_CYCLE
             add_cycles(cycles + (1 - share) * array.step_bytes / _CACHED_BYTES_PER_CYCLE)
             function.read_cycles += cycles * function.frequency
-            address = compute_address(pass_array(array), step, array.step_bytes)
+            address = self._locate_step(array, step)
             # The processor's own prefetcher suffices for bitmaps.
             is_wide = array.step_bytes > LANE_COUNT // 8 and get_function().lane_count > 1
             for offset in range(0, array.step_bytes * is_wide, _CACHE_LINE_BYTES):
@@ -197,17 +235,14 @@ class TileReader:
 
     def _load_plane(self, table: str, column: str, name: str, step: Scalar) -> Mask:
         array = StoredArray(table, column, name, LANE_COUNT // 8)
-        address = compute_address(pass_array(array), step, array.step_bytes)
+        address = self._locate_step(array, step)
         self._fetch_step(array, step)
+        if self._is_heavy:
+            return unpack_bits(load_scalar(address) >> (step & 7) >> self.lane)
         return unpack_bits(load_scalar(address, f"i{LANE_COUNT}") >> self.lane)
 
-    def _load_codes(self, key: Hashable, step: Scalar, bit_width: int, max_code: int) -> Value:
-        stride, stored = LANE_COUNT * bit_width // 8, _ELEMENTS[bit_width]
-        address = compute_address(pass_array(key), step, stride)
-        if isinstance(key, StoredArray):
-            self._fetch_step(key, step)
-        else:
-            add_cycles(stride / _BYTES_PER_CYCLE)
+    def _load_codes(self, address: str, bit_width: int, max_code: int) -> Value:
+        stored = _ELEMENTS[bit_width]
         if get_function().lane_count == 1:
             address = compute_address(address, self.lane, bit_width // 8)
         element = "i16" if bit_width == 8 else stored
@@ -239,7 +274,8 @@ class TileReader:
                 codes = select_value(plane, apply_bits("or", codes, 1 << bit, 7), codes)
         else:
             array = StoredArray(schema.table, stored.name, names[0], LANE_COUNT * bit_width // 8)
-            codes = self._load_codes(array, step, bit_width, value_count)
+            self._fetch_step(array, step)
+            codes = self._load_codes(self._locate_step(array, step), bit_width, value_count)
         valid = ~codes.equals(null_code) if stored.has_nulls else TRUE
         value = replace(codes.with_range(0, value_count - 1), valid=valid, planes=planes)
         if column.type == "boolean":

@@ -222,11 +222,12 @@ def sort_rows(rows: Rows, keys: Sequence[SortKey], needed: Needed) -> Rows:
         record = Record(codecs, [Codec(value) for value in values[len(codecs) :]])
         arrays, step = record.create_arrays(rows.max_step_count), length.read_count()
         arrays.store_words(step, record.pack_values(values, row.mask))
-        length.write_count(step + row.mask.test_any())
+        length.write_count(step + row.mask.test_needed())
         counter = create_integer_register(0, rows.max_step_count)
         counter.add_value(to_value(1), row.mask)
     counts = counter.read_value()
-    step_count = reduce_maximum(counts).limit(rows.max_step_count)
+    step_count = reduce_maximum(counts) if get_function().skips_steps else length.read_count()
+    step_count = step_count.limit(rows.max_step_count)
     arrays.sort_records(length.read_count(), step_count)
 
     def read_column(step: Scalar, index: int) -> Value:
