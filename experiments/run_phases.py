@@ -32,8 +32,8 @@ from tests.simulation.network_workload import NetworkWorkload
 from tests.simulation.scheduler import Simulation
 
 STEPS = (
-    *("submitted", "received", "admitted", "offered", "pulled", "computed", "held", "sent"),
-    *("reported", "stored", "claimed", "closed", "answered"),
+    *("submitted", "received", "admitted", "offered", "pulled", "computed", "proposed"),
+    *("held", "sent", "reported", "stored", "claimed", "closed", "answered"),
 )
 UNIT = 10**9
 
@@ -44,7 +44,7 @@ async def submit_runs(deployment, workload, arguments):
     workload.epsilon = high
     await workload.set_up()
     for owner in deployment.owners:
-        policy = {"accountant": "basic", "budget": 100 * UNIT, "escrow_allowance": UNIT // 2}
+        policy = {"accountant": "basic", "budget": 50 * UNIT, "escrow_allowance": UNIT // 2}
         await workload.set_policy(owner, policy)
     await asyncio.sleep(3)
     datasets = tuple(f"{owner}/visits" for owner in deployment.owners)
@@ -74,7 +74,7 @@ def simulate_runs(arguments):
     """Return the times at which each run passed each step, and the counts of the calls."""
     simulation, call_counts = Simulation(arguments.seed), collections.Counter()
     times = collections.defaultdict(lambda: collections.defaultdict(list))
-    compute_candidate = RunServer._compute_candidate
+    compute_candidate, generator = RunServer._compute_candidate, random.Random(arguments.seed)
 
     def add_record(record):
         for run_id in record.run_ids:
@@ -89,7 +89,7 @@ def simulate_runs(arguments):
         receiver.call_later(seconds / 2, *callback)
 
     async def scan_rows(server, *values):
-        await asyncio.sleep(arguments.scan)
+        await asyncio.sleep(arguments.scan + generator.random() * arguments.scan_spread)
         return await compute_candidate(server, *values)
 
     meter = SimpleNamespace(measure_utilization=lambda: arguments.utilization)
@@ -135,6 +135,7 @@ def main():
     parser.add_argument("--hospitals", type=int, default=3)
     parser.add_argument("--epsilon", type=float, nargs=2, default=(0.005, 0.02))
     parser.add_argument("--scan", type=float, default=0.02, help="the least seconds of each scan")
+    parser.add_argument("--scan-spread", type=float, default=0.0, help="the most further seconds")
     parser.add_argument("--sync", type=float, default=0.003, help="seconds per fsync")
     parser.add_argument("--round-trip", type=float, default=0.03, help="seconds, to the hub")
     parser.add_argument("--local-round-trip", type=float, default=0.002, help="inside a site")
