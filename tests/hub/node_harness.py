@@ -151,6 +151,7 @@ class InProcessHub:
                 MigratingState=_skip_migration,
                 ChildTemplate=lambda _: SimpleNamespace(start_child=self._start_child),
                 bind_socket=lambda *_: None,
+                share_listener=lambda listener, count: [[listener]] * count,
             ),
         ):
             self.loop.run_until_complete(
@@ -176,7 +177,7 @@ class InProcessHub:
         HubChild(self._config, Credentials(self._config), child_end, listeners)
         return node_end
 
-    async def _listen(self, listener, credentials, accept_connection):
+    async def _listen(self, listener, credentials, accept_connection, queue_ends):
         self._accept_connection = accept_connection
 
     def start_call(self, credentials, call, connection_time=None, on_interim=None):

@@ -209,6 +209,7 @@ def install_fakes(simulation):
         # A simulation has too few open runs for the real value to cause long periods.
         "hub.pacing._PERIOD_SECONDS_PER_RUN": 0.002,
         "hub.node.bind_socket": lambda *_: None,
+        "hub.node.share_listener": lambda listener, count: [[listener]] * count,
         "hub.gateway.pulls.time": clock,
         "node.base.Credentials": _create_credentials,
         "node.base.Replica": ReplicaAdapter,

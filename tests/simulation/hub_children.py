@@ -162,7 +162,7 @@ class FakeChildTemplate:
         return node_end
 
 
-async def listen_as_gateway(listener, credentials, on_open):
+async def listen_as_gateway(listener, credentials, on_open, queue_ends):
     get_process().gateways.append(on_open)
     get_process().is_listening = True
 

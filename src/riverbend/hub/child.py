@@ -59,7 +59,9 @@ class HubChild:
         await self._has_settings.wait()
         if listeners:
             gateway = Gateway(self._credentials, self._link, store)
-            self._server = await listen(listeners[0], self._credentials, gateway.accept_connection)
+            listener, *queue_ends = listeners
+            accept_connection = gateway.accept_connection
+            self._server = await listen(listener, self._credentials, accept_connection, queue_ends)
         else:
             passes = StoreMaintenance(self._link, store).run_passes()
             await asyncio.gather(passes, probe_peers(self._link, store))

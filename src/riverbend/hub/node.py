@@ -46,6 +46,7 @@ from riverbend.system.monitoring import DurationHistogram, Metric, Sample, creat
 from riverbend.system.processes import ForkServer
 from riverbend.system.timers import Timer
 from riverbend.system.utilization import UtilizationMeter
+from riverbend.transport.handoffs import share_listener
 from riverbend.transport.identity import Identity
 from riverbend.transport.rpc import Connection
 from riverbend.transport.sockets import bind_socket
@@ -133,7 +134,7 @@ class HubNode(Node):
         BlobFiles(self.config.blob_directory).prepare_directory()
         listener = bind_socket(self.config.get_own_member().address, self.config.listen_host)
         default_count = min(max(count_cores() - 1, 1), _MAX_DEFAULT_GATEWAY_COUNT)
-        listeners = [[listener]] * (self.config.worker_count or default_count)
+        listeners = share_listener(listener, self.config.worker_count or default_count)
         for child_listeners in [*listeners, []]:
             self.start_task(self._supervise_child(child_listeners))
         self.start_task(self._follow_commits())

@@ -21,7 +21,6 @@ _logger = logging.getLogger(__name__)
 # Children are single-threaded: parallelism comes from their number.
 _CHILD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
 _PROCESS_ID = struct.Struct("I")
-_MAX_SOCKET_COUNT = 8
 # Linux's SCM_MAX_FD.
 _MAX_MESSAGE_DESCRIPTORS = 253
 _IMPORT_TIMEOUT_SECONDS, _FORK_TIMEOUT_SECONDS = 300.0, 5.0
@@ -118,7 +117,7 @@ def serve_forks() -> list[socket.socket]:
     with socket.socket(fileno=os.dup(0)) as control:
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
         while True:
-            message, descriptors, _, _ = socket.recv_fds(control, 1, _MAX_SOCKET_COUNT)
+            message, descriptors, _, _ = socket.recv_fds(control, 1, _MAX_MESSAGE_DESCRIPTORS)
             if not message:
                 sys.exit(0)
             streams = [socket.socket(fileno=descriptor) for descriptor in descriptors]

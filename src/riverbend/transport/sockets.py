@@ -8,7 +8,7 @@ import math
 import select
 import socket
 import time
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Callable, Coroutine, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -17,11 +17,18 @@ from riverbend.protocol.encoding import decode
 from riverbend.system.caches import LruCache
 from riverbend.system.configuration import HUB_GROUP, split_address
 from riverbend.system.errors import InvalidRequestError, UnavailableError
+from riverbend.system.futures import discard_outcome
 from riverbend.system.timers import TIMER_RESOLUTION_SECONDS
 from riverbend.transport import routes
+from riverbend.transport.handoffs import HandoffQueues
 from riverbend.transport.identity import NODE_ROLES, Credentials
 from riverbend.transport.rpc import Connection
-from riverbend.transport.tls import ConditionChooser, HandshakeDeclinedError, TlsStream
+from riverbend.transport.tls import (
+    NODE_PROTOCOL,
+    ConditionChooser,
+    HandshakeDeclinedError,
+    TlsStream,
+)
 
 CONNECT_TIMEOUT_SECONDS = 10.0
 PROXY_ADVICE = (
@@ -126,7 +133,7 @@ class _StreamLimit:
 
 
 class _AcceptedStream(TlsStream):
-    """Waits in a _HandshakeQueue with the peer's first bytes."""
+    """Waits in a _HandshakeQueue with the peer's first bytes, perhaps read by another process."""
 
     def __init__(
         self,
@@ -134,15 +141,19 @@ class _AcceptedStream(TlsStream):
         connection: Connection,
         queue: _HandshakeQueue,
         limit: _StreamLimit,
+        handoffs: HandoffQueues | None,
+        passed_bytes: bytes,
     ) -> None:
         super().__init__(lambda: credentials.tls_context, connection, True, _ACCEPT_TIMEOUT_SECONDS)
         self._queue: _HandshakeQueue | None = queue
         self._limit = limit
-        self._first_bytes = b""
+        self._handoffs = None if passed_bytes else handoffs
+        self._passed_bytes, self._first_bytes = passed_bytes, b""
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         self._limit.add_stream(self)
+        self.data_received(self._passed_bytes)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._limit.remove_stream(self)
@@ -152,10 +163,18 @@ class _AcceptedStream(TlsStream):
         self._limit.record_use(self)
         if self._queue is None:
             super().data_received(data)
+        elif self._pass_stream(data):
+            self.abort()
         elif data:
-            self._first_bytes = data
+            if not self._first_bytes:
+                self._queue.add_stream(self)
+            self._first_bytes += data
             self.pause_reading()
-            self._queue.add_stream(self)
+
+    def _pass_stream(self, data: bytes) -> bool:
+        if not self._handoffs or self._first_bytes or NODE_PROTOCOL not in data:
+            return False
+        return self._handoffs.pass_stream(self.get_extra_info("socket").fileno(), data)
 
     def start_handshake(self) -> None:
         """Answer the peer, unless it has left because another replica has answered first."""
@@ -173,15 +192,21 @@ class _AcceptedStream(TlsStream):
 
 
 async def listen(
-    listener: socket.socket, credentials: Credentials, on_open: Callable[[Connection], None]
+    listener: socket.socket,
+    credentials: Credentials,
+    on_open: Callable[[Connection], None],
+    queue_ends: Sequence[socket.socket] = (),
 ) -> asyncio.Server:
-    """Accept TLS connections. on_open checks connection.peer and sets the handlers."""
+    """Accept TLS connections. on_open checks connection.peer and sets the handlers.
+
+    queue_ends are the sockets that follow listener in a result of handoffs.share_listener.
+    """
 
     def get_newer_revocations(encoded_digest: bytes) -> bytes:
         revocations = credentials.revocations
         return revocations.encoded if revocations.may_extend(decode(encoded_digest, int)) else b""
 
-    def create_stream() -> TlsStream:
+    def create_stream(passed_bytes: bytes = b"") -> TlsStream:
         def check_peer(connection: Connection) -> None:
             credentials.revocations.check_identity(connection.peer)
             connection.on_ping = get_newer_revocations
@@ -189,10 +214,19 @@ async def listen(
             if connection.peer.role in NODE_ROLES:
                 limit.exempt_stream(stream)
 
-        stream = _AcceptedStream(credentials, Connection(check_peer), queue, limit)
+        connection = Connection(check_peer)
+        stream = _AcceptedStream(credentials, connection, queue, limit, handoffs, passed_bytes)
         return stream
 
+    def adopt_socket(accepted: socket.socket, passed_bytes: bytes) -> None:
+        adoption = loop.connect_accepted_socket(partial(create_stream, passed_bytes), accepted)
+        adoptions.add(task := loop.create_task(adoption))
+        task.add_done_callback(adoptions.discard)
+        task.add_done_callback(discard_outcome)
+
     loop, queue, limit = asyncio.get_running_loop(), _HandshakeQueue(), _StreamLimit()
+    adoptions: set[asyncio.Task[Any]] = set()
+    handoffs = HandoffQueues(queue_ends, adopt_socket) if queue_ends else None
     return await loop.create_server(create_stream, sock=listener, backlog=_BACKLOG)
 
 
@@ -299,6 +333,7 @@ class _Dial:
             False,
             CONNECT_TIMEOUT_SECONDS,
             self.choose_condition,
+            is_long_lived=self.group == HUB_GROUP and credentials.identity.role in NODE_ROLES,
         )
         try:
             if isinstance(route, str):

@@ -4,7 +4,8 @@ The standard library links the system's OpenSSL, whose 3.0 series needs four tim
 connection. pyOpenSSL uses the current one that cryptography bundles. See journal/tls.md.
 
 A conditional handshake names the digest of the client's revocation list in its ALPN extension. A
-server without a different list declines it, before any key exchange or signature.
+server without a different list declines it, before any key exchange or signature. A node that dials
+the hub also names NODE_PROTOCOL there, which only chooses the process that serves it.
 """
 
 import asyncio
@@ -24,6 +25,7 @@ _MODE_NO_AUTO_CHAIN = 0x8
 # This is also the most plaintext that a record holds.
 _SLICE_BYTES = 2**14
 _READ_BYTES = 2 * _SLICE_BYTES
+NODE_PROTOCOL = b"riverbend-node"
 _CONDITION_PREFIX = b"riverbend-unless-list-"
 _CONDITION_PATTERN = re.compile(_CONDITION_PREFIX + rb"([0-9]+)")
 # OpenSSL's text for the alert that follows an error of the server's ALPN callback.
@@ -91,11 +93,13 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
         is_server: bool,
         timeout_seconds: float,
         choose_condition: ConditionChooser | None = None,
+        is_long_lived: bool = False,
     ) -> None:
         super().__init__()
         self._tls: SSL.Connection
         self._inner = inner
         self._choose_condition = choose_condition
+        self._protocols = [NODE_PROTOCOL] if is_long_lived else []
         self.is_conditional = False
         self._socket: asyncio.Transport
         self._is_established = False
@@ -131,7 +135,9 @@ class TlsStream(asyncio.Protocol, asyncio.Transport):
         self.handshake.add_done_callback(finish_handshake)
         if self._choose_condition and (list_digest := self._choose_condition()) is not None:
             self.is_conditional = True
-            self._tls.set_alpn_protos([b"%s%d" % (_CONDITION_PREFIX, list_digest)])
+            self._protocols = [b"%s%d" % (_CONDITION_PREFIX, list_digest)]
+        if self._protocols:
+            self._tls.set_alpn_protos(self._protocols)
         self.data_received(b"")
 
     def data_received(self, data: bytes) -> None:
