@@ -40,6 +40,7 @@ COMMANDS = {
     "comparison": "Compare two groups, adjusted by overlap weights.",
     "cohort": "Convert a cohort definition from ATLAS to SQL.",
     "dataset": "Import datasets; show budgets, ledgers and policies.",
+    "notification": "Send messages about your requests, by webhook or email.",
     "console": "Serve your web console on this machine.",
     "audit": "Export a ledger or a result, and verify an export offline.",
     "cluster": "Start and stop a whole network on this machine.",

@@ -96,6 +96,7 @@ class Client:
     add_comment = _wrap_method(AsyncClient.add_comment)
     list_comments = _wrap_method(AsyncClient.list_comments)
     load_comment_threads = _wrap_method(AsyncClient.load_comment_threads)
+    watch_notifications = _wrap_method(AsyncClient.watch_notifications)
     check_request = _wrap_method(AsyncClient.check_request)
     check_study = _wrap_method(AsyncClient.check_study)
     dry_run = _wrap_method(AsyncClient.dry_run)

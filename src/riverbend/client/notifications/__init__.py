@@ -1,0 +1,1 @@
+"""Notifications by webhook and email, which a process with the user's own profile sends."""
