@@ -23,8 +23,9 @@ from riverbend.storage.format import (
     parse_manifest,
 )
 from riverbend.storage.mapped_segment import MappedSegment, compute_ordinals, map_file
-from riverbend.storage.tiles.builder import build_tile_set
-from riverbend.storage.tiles.layouts import TileLayout, list_tile_layouts
+from riverbend.storage.tiles.builder import Layout, build_tile_set
+from riverbend.storage.tiles.filtered_layouts import DESCRIPTION_NAME, FilteredLayout
+from riverbend.storage.tiles.layouts import list_tile_layouts
 from riverbend.storage.tiles.sources import StoredTable, TileSource
 from riverbend.storage.tiles.tile_set import TileSet, decode_arrays
 from riverbend.storage.validation import validate_arrays, validate_manifest, validate_row_totals
@@ -52,7 +53,7 @@ class Snapshot:
         self._tables = {
             table.schema.table: Snapshot(directory, snapshot_id, table) for table in manifest.tables
         }
-        self._tile_sets: dict[tuple[int, TileLayout], TileSet] = {}
+        self._tile_sets: dict[tuple[int, Layout], TileSet] = {}
 
     def attach_chunk(
         self, segment_index: int, group: ArrayGroup, chunk: memoryview
@@ -68,7 +69,19 @@ class Snapshot:
         buffers = {name: (chunk, offset) for name, offset in offsets.items()}
         return _add_items(table.segments[segment_index].buffers, buffers)
 
-    def get_tile_set(self, segment_index: int, layout: TileLayout) -> TileSet:
+    def attach_filtered_chunk(
+        self, segment_index: int, chunk: memoryview
+    ) -> tuple[FilteredLayout, Callable[[], None]]:
+        """Read a filtered layout from chunk. Return it, and the function that detaches it."""
+        tile_set = TileSet(decode_arrays(chunk))
+        layout = msgspec.msgpack.decode(tile_set.arrays[DESCRIPTION_NAME].data, type=FilteredLayout)
+        return layout, _add_items(self._tile_sets, {(segment_index, layout): tile_set})
+
+    def has_tile_set(self, segment_index: int, layout: Layout) -> bool:
+        """Tell whether get_tile_set can return the tiles of a filtered layout."""
+        return self.reads_files or (segment_index, layout) in self._tile_sets
+
+    def get_tile_set(self, segment_index: int, layout: Layout) -> TileSet:
         """Return the tiles of the attached chunks or, after map_files, all tiles of layout."""
         if (key := (segment_index, layout)) not in self._tile_sets:
             self._tile_sets[key] = (
@@ -153,7 +166,7 @@ class Snapshot:
             yield pyarrow.RecordBatch.from_pydict(arrays)
 
 
-def _add_items(target: dict[str, Any], items: dict[str, Any]) -> Callable[[], None]:
+def _add_items(target: dict[Any, Any], items: dict[Any, Any]) -> Callable[[], None]:
     """Add items to target, and return the function that removes them."""
 
     def remove_items() -> None:

@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from riverbend.engine.compiled import executor, program
+from riverbend.engine.compiled.filters.choice import choose_layout
 from riverbend.engine.compiled.toolchain import compile_source, list_instruction_sets
 from riverbend.engine.reference import executor as reference
 from riverbend.query.compiler import compile_statistic
@@ -29,6 +30,14 @@ def assert_same_values(plan, domains, snapshot, batch, instruction_set=None, con
     statistic = compile_here(plan, domains, snapshot, instruction_set)
     oracle = reference.prepare_statistic(plan, snapshot)
     expected = [oracle.execute(parameters) for parameters in batch]
+    choice = choose_layout(plan, domains, snapshot.schema, statistic.columns)
+    if choice:
+        statistic.layout_choice = choice
+        with guard_memory():
+            np.testing.assert_array_equal(
+                statistic.execute_batch(batch), expected, f"{context}\n{choice}"
+            )
+        statistic.layout_choice = None
     with guard_memory():
         actual = np.sum([statistic.execute_batch(batch, index, 3) for index in range(3)], 0)
         if len(statistic.kernels) > 1:

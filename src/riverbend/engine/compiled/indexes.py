@@ -12,13 +12,14 @@ from riverbend.model.relations import Filter, Relation, Scan, get_inputs
 from riverbend.model.schema import Schema
 from riverbend.query.builders import split_connective
 from riverbend.query.plan import Plan
+from riverbend.storage.tiles.filtered_layouts import FilteredLayout
 from riverbend.storage.tiles.layouts import TileLayout, list_tile_layouts
 
 
 class Partition(NamedTuple):
     """Some tiles of each segment."""
 
-    layout: TileLayout
+    layout: TileLayout | FilteredLayout
     number: int
 
 
@@ -100,6 +101,17 @@ def list_filtered_scans(
             yield from list_filtered_scans(child)
 
 
+def list_roots(plan: Plan, schema: Schema) -> list[list[Relation]]:
+    """Return the relations whose rows plan reads or counts, in groups.
+
+    A patient affects no value unless she has a row in each relation of some group.
+    """
+    row_count = sum(table.get_patient_row_limit() for table in schema.list_tables())
+    checked = (item for item in plan.aggregations if item.max_unchecked_rows < row_count)
+    limited = (inputs for item in checked for inputs, _ in item.resolve_row_limits())
+    return [*([item.input] for item in plan.aggregations), *limited]
+
+
 def _find_number(layout: TileLayout, *scan_options: _Options) -> int | None:
     """Return a partition that has all rows that pass the filters of all scans."""
     numbers = [{layout.find_partition(*keys) for keys in options} for options in scan_options]
@@ -116,7 +128,7 @@ def derive_partition(plan: Plan, schema: Schema) -> tuple[Derived[Partition], li
 
     The second result has all layouts that a run may choose.
     """
-    scans = [pair for item in plan.aggregations for pair in list_filtered_scans(item.input)]
+    scans = [x for group in list_roots(plan, schema) for y in group for x in list_filtered_scans(y)]
     tables, columns = schema.list_tables(), dict[str, set[str]]()
     for scan, _ in scans:
         columns.setdefault(tables[scan.table_index].table, set()).update(scan.sources)

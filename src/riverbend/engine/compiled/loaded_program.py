@@ -5,6 +5,7 @@ import mmap
 from collections.abc import Sequence
 from typing import Any
 
+from riverbend.engine.compiled.filters.choice import LayoutChoice
 from riverbend.engine.compiled.indexes import derive_partition
 from riverbend.engine.compiled.ir.derived import Derived, Resolver
 from riverbend.engine.compiled.operators.scans import StoredArray
@@ -42,6 +43,8 @@ class LoadedProgram:
         # The columns that the kernels read, by table, and the layouts in which a run may read them.
         self.columns = _list_read_columns(self.kernels)
         self.partition, self.layouts = derive_partition(plan, snapshot.schema)
+        # If set, runs read its layout in each segment that has it.
+        self.layout_choice: LayoutChoice | None = None
         arguments = (item for kernel in self.kernels for item in kernel.arguments)
         self._inputs = list(dict.fromkeys([self.partition, *arguments]))
         # The results of the inputs that read no parameter, once a run has computed them.
@@ -65,10 +68,17 @@ class LoadedProgram:
         heavy_seconds = self.count_heavy_seconds(NOMINAL_CAPACITY)
         return MARGIN_FACTOR * self.count_scan_seconds() + heavy_seconds
 
-    def estimate_segment_seconds(self, parameters: Parameters) -> float:
-        """Return a guess of one run's CPU time on a full segment. It reads nothing private."""
+    def guess_row_share(self, parameters: Parameters) -> float:
+        """Return a guess of the share of the rows that a run reads without a filtered layout."""
         partition = Resolver({}).resolve_inputs([self.partition], parameters)[self.partition]
-        share, kernel = _INDEX_SHARE if partition.layout.index_column else 1, self.kernels[0]
+        return _INDEX_SHARE if partition.layout.index_column else 1
+
+    def estimate_segment_seconds(self, parameters: Parameters, row_share: float = 0) -> float:
+        """Return a guess of one run's CPU time on a full segment. It reads nothing private.
+
+        A row_share above 0 replaces guess_row_share.
+        """
+        share, kernel = row_share or self.guess_row_share(parameters), self.kernels[0]
         cycles = kernel.fixed_cycles + _VARIABLE_SHARE * kernel.variable_cycles
         cycles *= LANE_COUNT / kernel.lane_count / kernel.max_step_count
         light_seconds = _SEGMENT_STEP_COUNT * (_STEP_SECONDS + cycles * _FITTED_CYCLE_SECONDS)

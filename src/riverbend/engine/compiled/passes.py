@@ -142,12 +142,16 @@ class BoundRun:
         # The kernels read the tables among these, which a cache may drop.
         self._inputs = statistic.resolve_inputs(resolver, parameters)
         self.partition: Partition = self._inputs[statistic.partition]
+        choice = statistic.layout_choice
+        self._filtered_partition = choice.find_partition(parameters) if choice else None
         # By the index of a kernel: its arguments and totals, and their addresses.
         self._buffers: dict[int, tuple[NDArray[np.uint64], NDArray[np.int64], int, int]] = {}
 
     def get_partition(self, segment_index: int) -> Partition:
         """Return the tiles that the run reads in a segment."""
-        return self.partition
+        filtered, snapshot = self._filtered_partition, self.statistic.snapshot
+        is_usable = filtered and snapshot.has_tile_set(segment_index, filtered.layout)
+        return filtered if filtered and is_usable else self.partition
 
     def locate_buffers(self, kernel_index: int) -> tuple[int, int]:
         """Return the addresses of a kernel's arguments and totals."""

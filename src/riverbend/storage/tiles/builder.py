@@ -9,8 +9,10 @@ from numpy.typing import NDArray
 from riverbend.storage.format import ARRAY_ALIGNMENT, FILE_PADDING
 from riverbend.storage.sorting import mark_changes, sort_rows
 from riverbend.storage.tiles.arrangement import arrange_members
+from riverbend.storage.tiles.filtered_layouts import FilteredLayout
 from riverbend.storage.tiles.heavy_region import admits_heavy_patients, pack_heavy_slots
 from riverbend.storage.tiles.layouts import TileLayout, list_tile_layouts
+from riverbend.storage.tiles.row_filters import filter_rows
 from riverbend.storage.tiles.sources import TileSource
 from riverbend.storage.tiles.tile_set import (
     HEIGHTS_NAME,
@@ -26,6 +28,7 @@ from riverbend.storage.tiles.tile_set import (
 )
 
 _NO_ROW = 2**31 - 1
+Layout = TileLayout | FilteredLayout
 
 
 class _Members(NamedTuple):
@@ -36,8 +39,8 @@ class _Members(NamedTuple):
     # By table.
     first_entries: dict[str, NDArray[Any]]
     row_counts: dict[str, NDArray[Any]]
-    # Per entry: its row. Without an index, entries are rows.
-    rows: NDArray[Any] | None = None
+    # By table, per entry: its row. In the base layout, entries are rows.
+    rows: dict[str, NDArray[Any]]
 
 
 class TileBuilder:
@@ -46,13 +49,17 @@ class TileBuilder:
     The order follows from the snapshot alone, so that replicas can divide the tiles among them.
     """
 
-    def __init__(self, source: TileSource, segment_index: int, layout: TileLayout) -> None:
-        self._layout = layout
-        layout_number = list_tile_layouts(source.manifest.schema).index(layout)
+    def __init__(self, source: TileSource, segment_index: int, layout: Layout) -> None:
         self._patients = source.select_patients(segment_index)
-        self._members = members = (
-            self._list_index_members() if layout.index_column else self._list_patients()
-        )
+        if isinstance(layout, FilteredLayout):
+            members = self._list_filtered_members(layout)
+            layout_number = int.from_bytes(layout.compute_digest())
+        else:
+            members = (self._list_index_members if layout.index_column else self._list_patients)(
+                layout
+            )
+            layout_number = list_tile_layouts(source.manifest.schema).index(layout)
+        self._members, self._tables = members, layout.tables
         # The argument of arrangement.py needs an independent order in each partition.
         key = b"riverbend/tiles/%d/%d/%b" % (segment_index, layout_number, source.row_digest)
         ranks = np.frombuffer(hashlib.shake_128(key).digest(8 * len(members.patients)), "<i8")
@@ -85,6 +92,14 @@ class TileBuilder:
         # By table, per slot: its row, or _NO_ROW. Only the last table's is kept.
         self._slot_rows: Arrays = {}
 
+    def build_all_arrays(self) -> Arrays:
+        """Return the structure, and the arrays of all of the layout's columns."""
+        arrays = dict(self.structure)
+        for table_name, column_names in self._tables:
+            for column_name in ("", *column_names):
+                arrays |= self.build_arrays(table_name, column_name)
+        return arrays
+
     def build_arrays(self, table_name: str, column_name: str) -> Arrays:
         """Return the arrays of one column or, if column_name is "", the bitmap of present rows."""
         if table_name not in self._slot_rows:
@@ -110,8 +125,8 @@ class TileBuilder:
 
         def write_rows(first_slot: int, entries: Any, ordinals: Any, row_counts: Any) -> None:
             entries += ordinals
-            if self._members.rows is not None and len(self._members.rows):
-                entries = self._members.rows.take(entries, mode="clip")
+            if len(self._members.rows.get(table_name, ())):
+                entries = self._members.rows[table_name].take(entries, mode="clip")
             target = rows[first_slot:][: entries.size].reshape(entries.shape)
             np.copyto(target, entries, where=ordinals < row_counts)
 
@@ -121,30 +136,51 @@ class TileBuilder:
         write_rows(light_count, first_entries.take(lanes), heavy.ordinals, counts.take(lanes))
         return rows
 
-    def _list_patients(self) -> _Members:
+    def _list_patients(self, layout: TileLayout) -> _Members:
         patients = np.flatnonzero(self._patients.is_selected)
         first_rows, row_counts = {}, {}
-        for name, _ in self._layout.tables:
+        for name, _ in layout.tables:
             counts = self._patients.count_rows(name)
             first_rows[name] = (counts.cumsum(dtype=np.int32) - counts).take(patients)
             row_counts[name] = counts.take(patients)
-        return _Members(patients, np.zeros(len(patients), np.uint8), first_rows, row_counts)
+        return _Members(patients, np.zeros(len(patients), np.uint8), first_rows, row_counts, {})
 
-    def _list_index_members(self) -> _Members:
-        [(table_name, _)] = self._layout.tables
-        partitions, row_counts = self._assign_partitions(), self._patients.count_rows(table_name)
+    def _list_filtered_members(self, layout: FilteredLayout) -> _Members:
+        partitions, patient_count = [], len(self._patients.is_selected)
+        rows: dict[str, list[NDArray[Any]]] = {name: [] for name, _ in layout.tables}
+        row_counts: dict[str, list[NDArray[Any]]] = {name: [] for name in rows}
+        for tables in filter_rows(self._patients, layout):
+            counts = [np.bincount(owners, minlength=patient_count) for _, owners in tables.values()]
+            partitions.append(patients := np.flatnonzero(sum(counts)))
+            for (name, (table_rows, _)), table_counts in zip(tables.items(), counts, strict=True):
+                rows[name].append(table_rows)
+                row_counts[name].append(table_counts.take(patients))
+        totals = {name: np.concatenate(items, dtype=np.int32) for name, items in row_counts.items()}
+        return _Members(
+            np.concatenate(partitions),
+            np.repeat(np.arange(len(partitions), dtype=np.uint8), list(map(len, partitions))),
+            {name: item.cumsum(dtype=np.int32) - item for name, item in totals.items()},
+            totals,
+            {name: np.concatenate(items, dtype=np.int32) for name, items in rows.items()},
+        )
+
+    def _list_index_members(self, layout: TileLayout) -> _Members:
+        [(table_name, _)] = layout.tables
+        partitions = self._assign_partitions(layout)
+        row_counts = self._patients.count_rows(table_name)
         is_selected = np.repeat(self._patients.is_selected, row_counts)
-        rows = np.flatnonzero(is_selected & (partitions < self._layout.count_partitions()))
+        rows = np.flatnonzero(is_selected & (partitions < layout.count_partitions()))
         rows = rows.take(sort_rows([partitions.take(rows)]))
         patients = np.repeat(np.arange(len(row_counts), dtype=np.int32), row_counts).take(rows)
         partitions = partitions.take(rows)
         starts = np.flatnonzero(mark_changes(patients) | mark_changes(partitions)).astype(np.int32)
         entries = {table_name: starts}, {table_name: np.diff(starts, append=np.int32(len(rows)))}
-        return _Members(patients.take(starts), partitions.take(starts), *entries, rows)
+        return _Members(
+            patients.take(starts), partitions.take(starts), *entries, {table_name: rows}
+        )
 
-    def _assign_partitions(self) -> NDArray[Any]:
+    def _assign_partitions(self, layout: TileLayout) -> NDArray[Any]:
         """Return each row's partition, or the number of partitions if the row is left out."""
-        layout = self._layout
         column_key = layout.tables[0][0], layout.index_column
         column = self._patients.get_column(*column_key)
         codes = self._patients.read_codes(*column_key)[:-1]
@@ -169,13 +205,9 @@ def _pack_lanes(bits: NDArray[Any]) -> NDArray[Any]:
     return np.packbits(bits, bitorder="little").view("<u4")
 
 
-def build_tile_set(source: TileSource, segment_index: int, layout: TileLayout) -> TileSet:
+def build_tile_set(source: TileSource, segment_index: int, layout: Layout) -> TileSet:
     """Return all arrays of layout in private memory."""
-    builder = TileBuilder(source, segment_index, layout)
-    arrays = dict(builder.structure)
-    for table_name, column_names in layout.tables:
-        for column_name in ("", *column_names):
-            arrays |= builder.build_arrays(table_name, column_name)
+    arrays = TileBuilder(source, segment_index, layout).build_all_arrays()
     return TileSet({name: _copy_aligned(array) for name, array in arrays.items()})
 
 

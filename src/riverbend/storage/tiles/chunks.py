@@ -12,6 +12,7 @@ from riverbend.storage.array_groups import ArrayGroup
 from riverbend.storage.checksums import CheckedRange
 from riverbend.storage.format import SnapshotError
 from riverbend.storage.sealed_chunks import SealedChunk
+from riverbend.storage.tiles.filtered_layouts import FilteredLayout
 from riverbend.system.errors import UnavailableError
 from riverbend.system.processes import send_descriptors
 
@@ -27,6 +28,8 @@ class TileTask(msgspec.Struct, frozen=True):
     checksum_path: str
     segment_index: int
     groups: Sequence[ArrayGroup]
+    # If set, the only group has all arrays of this layout.
+    filtered_layout: FilteredLayout | None = None
 
 
 class DerivedChunks(msgspec.Struct, frozen=True):

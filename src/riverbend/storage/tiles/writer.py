@@ -4,7 +4,9 @@ import contextlib
 import functools
 import itertools
 import os
+import select
 import socket
+import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -22,6 +24,7 @@ from riverbend.storage.sealed_chunks import EXHAUSTION_ERRORS
 from riverbend.storage.snapshot import Snapshot, read_manifest
 from riverbend.storage.tiles.builder import TileBuilder
 from riverbend.storage.tiles.chunks import COUNT_BYTES, DerivedChunks, TileTask
+from riverbend.storage.tiles.filtered_layouts import DESCRIPTION_NAME
 from riverbend.storage.tiles.layouts import list_tile_layouts
 from riverbend.storage.tiles.tile_set import Arrays, encode_arrays
 from riverbend.system.processes import receive_descriptors
@@ -51,6 +54,12 @@ def _write_chunks(task: TileTask, descriptors: list[int]) -> Iterator[CheckedRan
     for table in snapshot.tile_source.tables.values():
         for index, segment in enumerate(table.segments):
             segment.read_range = functools.partial(_read_checked_range, task, snapshot, index)
+    if task.filtered_layout:
+        builder = TileBuilder(snapshot.tile_source, task.segment_index, task.filtered_layout)
+        description = np.frombuffer(msgspec.msgpack.encode(task.filtered_layout), np.uint8)
+        arrays = builder.build_all_arrays() | {DESCRIPTION_NAME: description}
+        yield _write_arrays(descriptors[0], arrays, is_huge=True)
+        return
     pairs = zip(task.groups, descriptors, strict=True)
     for number, targets in itertools.groupby(pairs, lambda item: item[0].layout_number):
         assert number is not None
@@ -81,6 +90,19 @@ def _execute_task(task: TileTask, descriptors: list[int]) -> DerivedChunks:
         return DerivedChunks(list(_write_chunks(task, descriptors)), time.process_time())
     except SnapshotError as error:
         return DerivedChunks(damage=str(error))
+
+
+def _exit_on_hangup(stream: socket.socket) -> None:
+    poller = select.poll()
+    poller.register(stream, select.POLLHUP)
+    poller.poll()
+    os._exit(0)
+
+
+def run_tile_writer(stream: socket.socket) -> None:
+    """Call serve_tile_task, but end this process once the other end of stream is shut down."""
+    threading.Thread(target=_exit_on_hangup, args=[stream.dup()], daemon=True).start()
+    serve_tile_task(stream)
 
 
 def serve_tile_task(stream: socket.socket) -> None:
