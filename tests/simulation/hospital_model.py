@@ -108,7 +108,7 @@ class HospitalModel:
         # Return a further factor for each part's elapsed time, and a further wait of a worker that
         # is busy for some seconds.
         self.draw_slowdown, self.draw_stall_seconds = lambda: 1, lambda worker, seconds: 0.0
-        # A message's time between two replicas, and the time for sealing one run.
+        # A message's time between the scheduler and a gate, and the time for sealing one run.
         self.message_seconds = self.sealing_seconds = 0.0
         self.crashing_workers, self.refusing_replicas = set(), set()
         self.low_memory_workers = set()
@@ -125,7 +125,7 @@ class HospitalModel:
         self.scan_seconds = self.held_seconds = 0.0
         self._generator, self._has_patient = random.Random(seed), has_patient
         self._events, self._numbers = [], itertools.count()
-        self._statistics = {}
+        self._statistics, self._free_times = {}, collections.Counter()
 
     def set_replicas(self, names, memory_shares=()):
         """Leave only these replicas running. memory_shares has the bytes of each one's workers."""
@@ -305,11 +305,14 @@ class HospitalModel:
             result.scans[index] = ScanResult(item.candidates + task.runs, [], [], item.cpu_seconds)
             statistic = started.batches[index].statistic
             sealing_times[worker_index] += self._get_sealing_seconds(statistic, task)
-        seconds = result.seconds + 2 * self.message_seconds * (started.replica.name != "a")
+        seconds = result.seconds
         if sealing_times:
             seconds += OVERHEAD_SECONDS + max(sealing_times.values())
         replies = (item for parts in outcomes for item in parts if type(item) is tasks.Computed)
         self.scan_seconds += sum(item.wall_seconds for item in replies)
         self.held_seconds += seconds * started.replica.worker_count
-        time = self.now + seconds
+        # A node executes one round at a time.
+        name = started.replica.name
+        end_time = max(self.now + self.message_seconds, self._free_times[name]) + seconds
+        self._free_times[name], time = end_time, end_time + self.message_seconds
         self._schedule(time, self.scheduler.finish_round, started, result, time)
