@@ -75,6 +75,8 @@ class FakeWorker:
         seconds = needed_seconds = source.expovariate(500)
         if isinstance(task, tasks.ComputePartials) and not task.exact_parts:
             needed_seconds = self._deployment.compute_seconds / task.part_count * source.random()
+            if self._draw_fault("scan over its limit", 1):
+                needed_seconds += task.max_cpu_seconds
             seconds = min(needed_seconds, task.max_cpu_seconds, task.timeout_seconds / slowdown)
         return (seconds, seconds * slowdown), seconds < needed_seconds
 
@@ -96,7 +98,9 @@ class FakeWorker:
             except RiverbendError as error:
                 reply.set_exception(error)
         elif isinstance(task, tasks.PlanStatistic):
-            reply.set_result(encode(tasks.PlanLimits(0.0001, tasks.MAX_BATCH_COUNT)))
+            # With the highest compute_seconds, this estimate divides a scan among several rounds.
+            fields = {"max_part_count": 4, "segment_seconds": self._deployment.compute_seconds}
+            reply.set_result(encode(tasks.PlanLimits(0.0001, tasks.MAX_BATCH_COUNT, **fields)))
         elif isinstance(task, tasks.ComputePass):
             reply.set_result(encode([(self._compute_scan(*item), b"") for item in items]))
         else:

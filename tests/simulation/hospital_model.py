@@ -79,11 +79,11 @@ def set_cost(statistic, seconds):
     statistic.cost.scan_count = statistic.cost.measurement_count = 10
 
 
-def compute_scan_seconds(task, has_patient):
+def compute_scan_seconds(task, has_patient, is_in_every_part=False):
     """Return the CPU time that a task's scan needs."""
     if task.exact_parts:
         return 0.0
-    has_patient = has_patient and task.part_index == 0
+    has_patient = has_patient and (is_in_every_part or task.part_index == 0)
     return sum(
         run.shared_seconds / task.part_count + has_patient * run.patient_seconds
         for run in task.runs

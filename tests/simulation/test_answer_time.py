@@ -15,16 +15,21 @@ from tests.simulation.timing_campaign import (
     CASES,
     COVERED_CASES,
     LIGHT_CASE,
+    PADDED_CASE,
     STRATEGIES,
+    WIDE_CASE,
     compute_accuracy,
     list_log_ratios,
     run_series,
 )
 
-# One for each account.
+# At least one for each account.
 ACCOUNT_CASES = {
     "ordinary": LIGHT_CASE,
-    "wide": COVERED_CASES["linear, the largest patient"],
+    "ordinary, the largest patient": COVERED_CASES["linear, the largest patient"],
+    "ordinary, padded": PADDED_CASE,
+    "wide": WIDE_CASE,
+    "wide, padded": WIDE_CASE._replace(is_padded=True),
     "widest": COVERED_CASES["median over pairs, 1,500 rows"],
     "widest, with a smaller stake": COVERED_CASES["mean over pairs, 1,500 rows"],
 }
@@ -33,29 +38,38 @@ TOLERANCE = 0.04
 
 
 def measure_accuracy(case, strategy):
-    """Return the best test's accuracy, and by how much it beats a Gaussian one with the charges."""
+    """Return the best test's accuracy, its excess over a Gaussian test with the charged evidence,
+    and the ratio of the Fisher information to that evidence, which has no sampling error.
+    """
     targets = [run_series(case, strategy, [n], bool(n % 2))[0] for n in range(8)]
     accounts = [account for target in targets for account in target.hospital.accounts.values()]
     assert all(item.spent_evidence < item.terms.yearly_evidence for item in accounts)
     charged_evidence = sum(item.spent_evidence for item in accounts) / len(targets)
     accuracy = compute_accuracy([[target.log_ratio] for target in targets])
-    return accuracy, accuracy - statistics.NormalDist().cdf(math.sqrt(charged_evidence) / 2)
+    excess = accuracy - statistics.NormalDist().cdf(math.sqrt(charged_evidence) / 2)
+    ratio = statistics.mean(target.information for target in targets) / charged_evidence
+    return accuracy, excess, ratio
 
 
 @pytest.mark.parametrize("strategy", STRATEGIES)
 @pytest.mark.parametrize("case", ACCOUNT_CASES)
 def test_best_distinguisher_learns_no_more_than_was_charged(case, strategy):
-    accuracy, excess = measure_accuracy(ACCOUNT_CASES[case], strategy)
+    accuracy, excess, ratio = measure_accuracy(ACCOUNT_CASES[case], strategy)
     # The first is the documented bound for one statistic, plus the sampling error.
-    assert accuracy < 0.61 and excess < TOLERANCE
+    assert accuracy < 0.61 and excess < TOLERANCE and ratio <= 1
 
 
-def test_attack_exposes_a_sensitivity_that_is_four_times_too_low():
+@pytest.mark.parametrize("case", [LIGHT_CASE, PADDED_CASE], ids=["unpadded", "padded"])
+def test_attack_exposes_a_sensitivity_that_is_four_times_too_low(case):
     def divide_seconds(get_patient_seconds, request):
         return get_patient_seconds(request) / 4
 
     with inject_bug(Injection(layout.ScanRequest, "get_patient_seconds", divide_seconds)):
-        assert measure_accuracy(LIGHT_CASE, "tuned")[1] > TOLERANCE
+        assert measure_accuracy(case, "tuned")[2] > 2
+
+
+def test_attack_exposes_a_patient_who_changes_the_time_of_every_segment():
+    assert measure_accuracy(PADDED_CASE._replace(is_in_every_part=True), "rotated")[2] > 2
 
 
 def keep_finished_scans(draw_result, call, elapsed_seconds, outcomes, generator):
@@ -72,22 +86,41 @@ def add_elapsed_time(draw_result, call, elapsed_seconds, outcomes, generator):
     return replace(result, seconds=result.seconds + elapsed_seconds)
 
 
-@pytest.mark.parametrize(
-    ("strategy", "leak"), [("overrun", keep_finished_scans), ("tuned", add_elapsed_time)]
-)
-def test_replay_exposes_a_deliberate_leak(strategy, leak):
+def free_node_at_reply(draw_result, call, elapsed_seconds, outcomes, generator):
+    result = draw_result(call, elapsed_seconds, outcomes, generator)
+    return replace(result, seconds=elapsed_seconds) if result.overrun_level is None else result
+
+
+def cancel_hedge(draw_result, hospital, started, elapsed_seconds, outcomes):
+    """The leader learns only whether the last worker has replied before the hedge is due."""
+    if hospital.now + elapsed_seconds < started.hedge_time:
+        started.hedge_time = math.inf
+    return draw_result(hospital, started, elapsed_seconds, outcomes)
+
+
+# By strategy, a leak that it has to expose.
+LEAKS = {
+    "overrun": Injection(gate, "draw_result", keep_finished_scans),
+    "tuned": Injection(gate, "draw_result", add_elapsed_time),
+    "queued": Injection(gate, "draw_result", free_node_at_reply),
+    "hedge": Injection(HospitalModel, "draw_result", cancel_hedge),
+}
+
+
+@pytest.mark.parametrize("strategy", LEAKS)
+def test_replay_exposes_a_deliberate_leak(strategy):
     with (
-        inject_bug(Injection(gate, "draw_result", leak)),
+        inject_bug(LEAKS[strategy]),
         pytest.raises((AssertionError, ValueError, KeyError, IndexError)),
     ):
         for seed in range(4):
-            run_series(ACCOUNT_CASES["wide"], strategy, [seed], has_patient=False)
+            run_series(PADDED_CASE, strategy, [seed], has_patient=False)
 
 
 @pytest.mark.parametrize("strategy", ["queued", "deadline", "queued hedge"])
 def test_waits_for_a_core_reach_the_scheduler_only_noised(strategy):
     case = COVERED_CASES["linear, the largest patient"]._replace(patient_seconds=3e-5, slowdown=5)
-    assert compute_accuracy(list_log_ratios(case, strategy, trial_count=10)) < 0.61
+    assert compute_accuracy(list_log_ratios(case, strategy, trial_count=20)) < 0.61
 
 
 def test_attacks_find_a_patient_who_adds_far_more_than_her_bound():

@@ -6,7 +6,6 @@ from unittest import mock
 import pytest
 
 from riverbend.owner.compute import tasks
-from riverbend.owner.compute.rounds import selection
 from tests.simulation.fake_workers import FakeWorker
 from tests.simulation.fakes import SNAPSHOT_IDS
 from tests.simulation.network_campaign import check_convergence, wait_until
@@ -72,28 +71,6 @@ def check_stuck_worker(scenario):
     wait_until(scenario.simulation, lambda: path_counts["worker killed"], "the worker's end")
 
 
-def check_split_scan(scenario):
-    """No simulated scan is long enough for several rounds."""
-    with mock.patch.object(selection, "_count_rounds", lambda *_: 3):
-        assert scenario.execute_run() == "delivered"
-
-
-def check_interrupted_scan(scenario):
-    """The first scan reaches its CPU limit."""
-    draw_times, is_first = FakeWorker._draw_times, True
-
-    def interrupt_first_scan(worker, task, slowdown):
-        nonlocal is_first
-        if not (is_first and isinstance(task, tasks.ComputePartials)):
-            return draw_times(worker, task, slowdown)
-        is_first = False
-        return (task.max_cpu_seconds, task.max_cpu_seconds), True
-
-    with mock.patch.object(FakeWorker, "_draw_times", interrupt_first_scan):
-        assert scenario.execute_run() == "delivered"
-        scenario.simulation.run_for(3)
-
-
 def check_researcher_cap(scenario):
     scenario.set_policy(accountant="basic", researcher_cap=scenario.workload.epsilon)
     answers = {scenario.execute_run() for _ in range(len(scenario.workload.researchers) + 1)}
@@ -106,8 +83,6 @@ SCENARIOS_BY_PATH = {
     "candidate dropped: revoked": check_revocation_before_hold,
     "reference to a blob that a replaced disk had": check_replaced_disk,
     "rejection after integration": check_late_rejection,
-    "scan interrupted": check_interrupted_scan,
-    "scan split": check_split_scan,
     "worker killed": check_stuck_worker,
 }
 

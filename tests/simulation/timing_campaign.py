@@ -33,6 +33,11 @@ class Case(NamedTuple):
     replica_slowdown: float = 1
     # The bound p that the scheduler is given, in place of the compiler's.
     bound_seconds: float = 0.0
+    # The usual deposits leave rounds padded. Otherwise 20 runs may spend the balance, so that most
+    # rounds are unpadded.
+    is_padded: bool = False
+    # As a control, she changes the time of every segment.
+    is_in_every_part: bool = False
 
     def map_slowdowns(self, workers):
         return {
@@ -50,8 +55,13 @@ COVERED_CASES = {
     "median over pairs, 1,500 rows": Case(_PAIRS.format("median"), 0.276),
 }
 LIGHT_CASE = Case(_LINEAR, 5e-6, bound_seconds=5e-6)
+PADDED_CASE = Case(_LINEAR, 2e-4, bound_seconds=2e-4, is_padded=True)
+WIDE_CASE = Case(_LINEAR, 3e-3, bound_seconds=3e-3)
 CASES = COVERED_CASES | {
     "linear, p of 5 µs": LIGHT_CASE,
+    "linear, p of 200 µs, padded": PADDED_CASE,
+    "linear, p of 3 ms": WIDE_CASE,
+    "linear, p of 3 ms, padded": WIDE_CASE._replace(is_padded=True),
     "mean over pairs, left out": Case(_PAIRS.format("avg"), 0.006),
     "linear, cores 2 times slower": Case(_LINEAR, 0.00015, slowdown=2),
     "linear, a replica 2 times slower": Case(_LINEAR, 0.00015, replica_slowdown=2),
@@ -60,12 +70,15 @@ CASES = COVERED_CASES | {
     "linear, 16 times p": Case(_LINEAR, 0.0036),
 }
 # "plain" repeats a scan of 20 ms. The others choose parameters that set the scan's cost to a
-# threshold: that of an overrun, of the CPU limit, of the deadline or of the hedge.
+# threshold: that of an overrun, of the CPU limit, of the deadline or of the hedge. "rotated" fills
+# rounds with runs whose parts are whole segments, so that every worker reads the patient's.
 STRATEGIES = (
-    *("plain", "tuned", "queued", "concurrent", "split"),
+    *("plain", "tuned", "queued", "concurrent", "split", "rotated"),
     *("overrun", "deadline", "hedge", "queued hedge"),
 )
 _STEP_COUNT = 40
+# A scan of this length is split over four workers.
+_SPLIT_SECONDS = 0.03
 
 
 @functools.cache
@@ -76,7 +89,7 @@ def _estimate_patient_seconds(case):
 
 def _run_step(target, case, strategy, statistic, probe_statistic):
     hospital, timeout_seconds = target.hospital, 1e7
-    copy_count = {"queued": 6, "concurrent": 6, "queued hedge": 3}.get(strategy, 1)
+    copy_count = {"queued": 6, "concurrent": 6, "rotated": 12, "queued hedge": 3}.get(strategy, 1)
     # Researchers collude, so that no researcher's share of a pool limits the attack.
     researcher = f"researcher-{len(hospital.releases)}"
     thresholds = target.get_thresholds(statistic, researcher, copy_count)
@@ -85,11 +98,17 @@ def _run_step(target, case, strategy, statistic, probe_statistic):
         cost_seconds = thresholds.cpu_limit_seconds
     elif strategy in ("concurrent", "split"):
         cost_seconds = thresholds.overrun_seconds + 3 * thresholds.margin_seconds
+    elif strategy == "rotated":
+        cost_seconds = max(cost_seconds, _SPLIT_SECONDS)
     elif strategy.endswith("hedge"):
         cost_seconds = thresholds.hedge_seconds
     elif strategy == "deadline":
         cost_seconds = 1.1 * thresholds.overrun_seconds
         timeout_seconds = cost_seconds * thresholds.elapsed_share
+    elif strategy == "queued":
+        # Each of three replicas takes two runs.
+        cost_seconds /= 2
+    cost_seconds = max(cost_seconds, case.patient_seconds)
     cost_seconds /= case.slowdown * case.replica_slowdown
     cost_seconds = 0.02 if strategy == "plain" else cost_seconds - case.patient_seconds / 2
     for _ in range(copy_count):
@@ -106,9 +125,11 @@ def _run_step(target, case, strategy, statistic, probe_statistic):
 
 def run_attack(case, strategy, seed, has_patient, spent_evidence, year_share, replayed_draws=None):
     """Return the Target after one statistic has attacked it for year_share of a year."""
-    worker_count = 8 if strategy in ("concurrent", "split") else 1
+    worker_count = {"concurrent": 8, "split": 8, "rotated": 4}.get(strategy, 1)
     target = Target(case, seed, worker_count, has_patient, spent_evidence, replayed_draws)
-    statistic = target.create_statistic(case.bound_seconds or _estimate_patient_seconds(case))
+    segment_count = worker_count * (strategy == "rotated")
+    bound_seconds = case.bound_seconds or _estimate_patient_seconds(case)
+    statistic = target.create_statistic(bound_seconds, segment_count)
     probe_statistic = target.create_probe_statistic()
     target.hospital.submit_run(statistic, 0.0, timeout_seconds=1000)
     target.hospital.run_for(1000)

@@ -6,6 +6,7 @@ neighbouring dataset.
 
 import copy
 import dataclasses
+import functools
 import math
 from typing import NamedTuple
 from unittest import mock
@@ -15,7 +16,12 @@ from riverbend.owner.compute.rounds import evidence, gate, noise
 from riverbend.owner.compute.rounds.layout import ScanRequest, build_round
 from riverbend.owner.compute.rounds.queue import Batch
 from riverbend.owner.compute.work import Work
-from tests.simulation.hospital_model import OVERHEAD_SECONDS, SNAPSHOT_ID, HospitalModel
+from tests.simulation.hospital_model import (
+    OVERHEAD_SECONDS,
+    SNAPSHOT_ID,
+    HospitalModel,
+    compute_scan_seconds,
+)
 
 # An attack ends when it has made a scan this many times longer than the patient's cost.
 _MAX_SCAN_RATIO = 20_000
@@ -51,12 +57,18 @@ class Target:
     def __init__(self, case, seed, worker_count, has_patient, spent_evidence, replayed_draws):
         self.hospital = hospital = HospitalModel(seed, worker_count, has_patient)
         hospital.day_count = spent_evidence.get("day_count", 0.0)
+        fields = {} if case.is_padded else {"deposit_count": 20}
         for name in evidence.ACCOUNT_TERMS:
-            hospital.load_account(name, spent_evidence.get(name, 0.0), deposit_count=20)
+            hospital.load_account(name, spent_evidence.get(name, 0.0), **fields)
         hospital.slowdowns = case.map_slowdowns(hospital.workers)
         hospital.draw_result = self._draw_result
+        hospital.compute_scan_seconds = functools.partial(
+            compute_scan_seconds, is_in_every_part=case.is_in_every_part
+        )
         self.draws, self.log_ratio, self._replayed_draws = {}, 0.0, replayed_draws
         self._patient_seconds = None
+        # The sum over overruns of her squared shift in scales. Its mean is the Fisher information.
+        self.information = 0.0
 
     def _draw_result(self, started, elapsed_seconds, outcomes):
         call, key, values = started.call, len(self.hospital.rounds), []
@@ -74,7 +86,7 @@ class Target:
         ):
             result = HospitalModel.draw_result(self.hospital, started, elapsed_seconds, outcomes)
         self.draws[key] = values
-        level = result.overrun_level
+        level, true_times = result.overrun_level, []
         for has_patient, sign in ((True, 1), (False, -1)):
             seconds, parts = self.hospital.execute_round(started, has_patient)
             levels = range(len(call.thresholds) - 1, (level or 0) - 1, -1)
@@ -83,11 +95,15 @@ class Target:
             draws += [(s, w, 0.0) for s, w in zip(_get_cpu_sums(parts), scales, strict=True) if w]
             for draw, value in zip(draws, values, strict=True):
                 self.log_ratio += sign * _compute_gumbel_log_likelihood(*draw, value)
+            true_times.append([seconds for seconds, _, _ in draws])
+        for (_, scale, threshold), value, *times in zip(draws, values, *true_times, strict=True):
+            self.information += (value > threshold) * ((times[0] - times[1]) / scale) ** 2
         return result
 
-    def create_statistic(self, patient_seconds):
-        self._patient_seconds = patient_seconds
-        return self.hospital.create_statistic(patient_seconds)
+    def create_statistic(self, patient_seconds, segment_count):
+        """Return a statistic, whose parts are whole segments unless segment_count is 0."""
+        self._patient_seconds, count = patient_seconds, max(segment_count, 1)
+        return self.hospital.create_statistic(patient_seconds, count, max_part_count=segment_count)
 
     def create_probe_statistic(self):
         """Return a cheap statistic that does not select the patient."""
@@ -110,7 +126,8 @@ class Target:
             planned.stakes[statistic.account].margin_scale_count * scale,
         )
         seconds = max(planned.call.thresholds[0], 3 * scale) - OVERHEAD_SECONDS
-        values = seconds, scale, margin_seconds, scan.task.max_cpu_seconds, planned.hedge_time
+        hedge_seconds = planned.hedge_time - OVERHEAD_SECONDS
+        values = seconds, scale, margin_seconds, scan.task.max_cpu_seconds, hedge_seconds
         return Thresholds(*(count * value for value in values), 1 / count)
 
     def start_step(self, statistic, year_share):

@@ -172,7 +172,8 @@ class RoundDispatcher:
     def _follow_outcome(self, replica: str, outcome: object) -> None:
         if isinstance(outcome, UnavailableError):
             self._on_loss(replica)
-        self._timer.schedule_soon()
+        # The replica is idle until then, so this does not wait for other callbacks.
+        self._advance_scheduler()
 
 
 def _read_outcome(

@@ -72,7 +72,9 @@ async def sleep_until(end_time: float) -> None:
     The event loop would sleep whole milliseconds from its last event, which is the last worker's
     reply. The time of its wakeup would then show the fraction of a millisecond of that reply.
     """
-    await asyncio.sleep(end_time - time.monotonic() - _THREAD_SLEEP_SECONDS)
+    # Even a sleep of 0 waits for the callbacks of a busy leader, which could pass end_time.
+    if (seconds := end_time - time.monotonic() - _THREAD_SLEEP_SECONDS) > 0:
+        await asyncio.sleep(seconds)
     await call_in_daemon_thread(lambda: time.sleep(max(end_time - time.monotonic(), 0)))
 
 

@@ -113,7 +113,8 @@ class RoundScheduler:
         if not has_runs:
             queue.clear_clocks()
         releases, queue.releases = queue.releases, []
-        return [*releases, *effects]
+        # The next round is then sent before the callers handle their results.
+        return [*effects, *releases]
 
     def finish_attempt(self, attempt: SideAttempt, outcome: object, now: float) -> None:
         """Take the reply or error of a side task."""
