@@ -360,11 +360,12 @@ class OwnerNode(Node):
             # A task group swallows a cancellation that coincides with a child's error, so the
             # session runs in a task of its own, and this one always sees the cancellation.
             task = self.start_task(self._session.run_until_error())
+            retry_time = asyncio.get_running_loop().time() + _SESSION_RETRY_SECONDS
             try:
                 await asyncio.wait([task])
             finally:
                 task.cancel()
-            await asyncio.sleep(_SESSION_RETRY_SECONDS)
+            await asyncio.sleep(max(retry_time - asyncio.get_running_loop().time(), 0))
             self._session = self._create_session(self._session.answered_at)
 
     def _list_snapshot_ids(self) -> set[str]:
