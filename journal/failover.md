@@ -76,3 +76,16 @@ At first each new call postponed the deadline of the outstanding ping, which wou
 
 A replica took its own pause for load, and extended its timeouts by 4 s. A leader that was paused 3 s later was then not replaced
 within 2 s. An isolated long stall now extends nothing, and a second one within 5 s counts as load.
+
+## The checker on separate machines
+
+At commit a811980, `load --bursts --burst-interval 5 --seconds 190` ran on the [125 machines of Burst](earlier-figures.md#one-machine-per-node), with a tap on 20
+hospitals. The checker found no violation in 33 bursts, 17,513 runs and 204,723 settled debits, under these faults in turn:
+
+| Fault | Targets |
+|---|---|
+| A partition of 6 s | One replica of every group, in both directions and in each one; the hub's packets to the untapped hospitals |
+| Power loss | The busiest hospital; the whole hub; all hospitals |
+| A full disk | A hub machine, and one of the busiest hospital |
+| A machine destroyed, and replaced by an empty one | The hub |
+| A fourth voter added | The hub |

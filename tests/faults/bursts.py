@@ -23,7 +23,13 @@ from tests.faults.burst_process import (
     RecordExport,
     RecordLedger,
 )
-from tests.faults.workload import MAX_RUNS, Workload, build_run_plan, retry_call
+from tests.faults.workload import (
+    MAX_RUNS,
+    Workload,
+    build_run_plan,
+    retry_call,
+    vary_min_contributors,
+)
 
 # Shorter than most faults, so that owners are excluded and their holds voided.
 SHORT_DEADLINE_SECONDS = 3
@@ -36,6 +42,8 @@ _MAX_OPEN_BURST_COUNT = 4
 _PREPARATION_SECONDS = 1.0
 _REQUEST_READ_COUNT = 5
 _AMPLE_EPSILON = Decimal(100)
+# A small window's budget covers the open bursts, and this many runs of the steady load.
+_STEADY_RUN_COUNT = 100
 # By a dataset's rank in size. All others have ample budgets and the default escrow allowance.
 _POLICY_KINDS = {1: "scarce", 2: "small_escrow", 4: "no_escrow", 5: "capped", 7: "small_escrow"}
 
@@ -141,6 +149,7 @@ class BurstWorkload(Workload):
         for planned in planned_runs:
             fields = {name: getattr(planned, name) for name in names}
             run = build_run_plan(deadline_seconds=planned.deadline_seconds, **fields)
+            run = vary_min_contributors(run)
             process = self._processes[zlib.crc32(run.id.encode()) % len(self._processes)]
             shares[process].append((start_time + planned.offset_seconds, run))
             for dataset in run.datasets:
@@ -193,21 +202,26 @@ class BurstWorkload(Workload):
 
     async def _raise_budget(self, dataset, demand):
         """Set dataset's policy for a burst that would spend demand."""
-        budget = (await retry_call(functools.partial(self.recorder.read_budget, dataset))).view
-        if not budget:
+        read = await retry_call(functools.partial(self.recorder.read_budget, dataset))
+        if not (budget := read.view):
             return
         spent, kind = to_decimal(budget.spent), self._policy_kinds[dataset]
         if not kind and to_decimal(budget.limit) - spent > _AMPLE_EPSILON / 2:
             return
         policy = {
             "no_escrow": {"escrow_allowance": 0},
-            "small_escrow": {"escrow_allowance": round(1 + spent / 100, 4)},
+            "small_escrow": {"escrow_allowance": round(demand / 4, 4)},
             "capped": {
                 "request_cap": round((spent + demand) / 10, 4),
                 "researcher_cap": round((spent + demand) / 50, 4),
             },
         }.get(kind, {})
         limit = spent + (round(demand * 4 / 5, 4) if kind == "scarce" else _AMPLE_EPSILON)
+        if kind in ("no_escrow", "small_escrow"):
+            # The window is at least a hundredth of the budget, so an ample one would never fill.
+            demand = demand or self._options.run_count * self._traffic.max_epsilon
+            limit = spent + to_decimal(read.reserved) + self.epsilon * _STEADY_RUN_COUNT
+            limit += _MAX_OPEN_BURST_COUNT * demand
         await self.recorder.set_budget(dataset, max(limit, self.epsilon), **policy)
 
     async def _read_everything_again(self):

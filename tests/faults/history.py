@@ -165,6 +165,7 @@ class RunSubmission(RunOperation, kw_only=True):
     parameters: str = ""
     deadline_seconds: float
     reuse: bool | None = None
+    min_contributors: int | str | None = 1
 
 
 class RunRead(RunOperation, kw_only=True):

@@ -256,6 +256,7 @@ class Recorder:
             parameters=history.format_parameters(run.parameters),
             deadline_seconds=run.deadline_seconds,
             reuse=run.reuse,
+            min_contributors=run.min_contributors,
         )
         return await self._record(operation, run.researcher, address, invoke, _convert_run)
 

@@ -179,8 +179,9 @@ async def _wait_until_synced(scenario):
     """A change of policy returns once the hub has its receipt, and so all earlier ones."""
     await scenario.faults.wait_until_ready(*scenario.faults.configs)
     for dataset in scenario.datasets:
-        limit = to_decimal((await scenario.read_budget(dataset)).limit)
-        await retry_call(functools.partial(scenario.recorder.set_budget, dataset, limit))
+        async with scenario.policy_lock:
+            limit = to_decimal((await scenario.read_budget(dataset)).limit)
+            await retry_call(functools.partial(scenario.recorder.set_budget, dataset, limit))
 
 
 async def run_network_restore_soak(
@@ -194,11 +195,7 @@ async def run_network_restore_soak(
     async with run_restore_scenario(directory, seed, **fields) as scenario:
         faults, generator = scenario.faults, random.Random(seed)
         groups = [HUB_GROUP, HUB_GROUP, *scenario.cluster.hospitals]
-        if may_overlap:
-            await scenario.keep_escrow_window_small(scenario.datasets[0])
-        else:
-            # A renewal of the budget would race the changes of _wait_until_synced.
-            await scenario.set_escrow_allowance(scenario.datasets[0], 0)
+        await scenario.keep_escrow_window_small(scenario.datasets[0])
         async with _generate_load(scenario, runs_per_second):
             backups, end_time = [Backup(HUB_GROUP)], time.monotonic() + duration_seconds
             while len(backups) == 1 or time.monotonic() < end_time:

@@ -46,6 +46,8 @@ class Scenario:
         self.recorder, self.datasets = workload.recorder, workload.datasets
         self.report = None
         self.renewal_tasks = []
+        # A renewal holds this. Of two concurrent changes of a policy, one can be refused.
+        self.policy_lock = asyncio.Lock()
 
     async def set_escrow_allowance(self, dataset, allowance):
         client = self.recorder.get_client(self.recorder.get_data_owner(dataset))
@@ -63,7 +65,8 @@ class Scenario:
         async def repeat_renewal():
             while True:
                 await asyncio.sleep(1)
-                await renew_budget()
+                async with self.policy_lock:
+                    await renew_budget()
 
         await self.set_escrow_allowance(dataset, 0)
         await renew_budget()

@@ -340,6 +340,16 @@ BAD_HISTORIES = [
     ("run_count_is_current", set_field("final_read.view.run_count", 2)),
     ("runs_follow_integration", add_copy("run", **build_interval(3))),
     ("run_refusals_have_a_cause", add_copy("run", view=None, error="ConflictError")),
+    (
+        "run_refusals_have_a_cause",
+        add_copy(
+            "run",
+            view=None,
+            error="ConflictError",
+            message=f"{FIRST} budget_exhausted",
+            min_contributors=None,
+        ),
+    ),
     ("integration_follows_approval", set_field("ledger.entries.1.request_id", "another hash")),
     ("only_integrated_requests_are_logged", set_field("final_read.view.state", "rejected")),
     (

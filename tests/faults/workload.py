@@ -41,7 +41,7 @@ class RunPlan(msgspec.Struct, frozen=True):
     deadline_seconds: float
     minimum_age: int | None = None
     reuse: bool | None = None
-    # With 1, each hospital's own rule decides, and the checker explains every exclusion.
+    # With 1, each hospital's own rule decides. With None, the product's default, the hub refuses.
     min_contributors: int | str | None = 1
 
 
@@ -50,6 +50,12 @@ def build_run_plan(researcher, request_id, **fields):
     key = secrets.token_hex(8)
     run_id = build_run_document(researcher, request_id, key, ()).compute_id()
     return RunPlan(run_id, researcher, request_id, key, **fields)
+
+
+def vary_min_contributors(run):
+    """Return half of all runs with the default min_contributors, chosen by their random key."""
+    is_default = int(run.idempotency_key, 16) % 2
+    return msgspec.structs.replace(run, min_contributors=None) if is_default else run
 
 
 class RequestRefusedError(Exception):
@@ -224,7 +230,7 @@ class Workload:
 
     async def _submit_random_run(self, request_id, datasets):
         size = self.random.randint(1, len(datasets))
-        run = self.plan_run(request_id, self.random.sample(datasets, size))
+        run = vary_min_contributors(self.plan_run(request_id, self.random.sample(datasets, size)))
         # A tenth are also submitted to a second replica, as a retry after a timeout would be.
         addresses = [""] + [self.random.choice(self.recorder.hub_addresses)] * (
             self.random.random() < 0.1

@@ -5,9 +5,11 @@ import collections
 import functools
 import math
 
+from riverbend.protocol.ballots import LIMIT_REASONS
 from riverbend.system.configuration import HUB_GROUP
 from tests.faults import history
 from tests.faults.checker.index import Violation, find_regression, get_owner
+from tests.faults.checker.runs import build_cause_test
 
 _LATER_DECISIONS = {
     "pending": {"approved", "rejected", "revoked"},
@@ -187,6 +189,16 @@ def check_unknown_decisions(index):
 
 
 def check_run_admission(index):
+    has_cause = build_cause_test(index)
+
+    def names_hospital_at_limit(run, submission):
+        return submission.min_contributors is None and any(
+            has_cause(run, dataset, reason, submission.completed_at)
+            for dataset in submission.datasets
+            for reason in LIMIT_REASONS
+            if dataset in submission.message and reason in submission.message
+        )
+
     for request_id, request in index.requests.items():
         submitted_times = sorted(run.submitted_at for run in request.runs)
         unrefused_times = sorted(run.submitted_at for run in request.runs if not run.is_refused)
@@ -214,10 +226,15 @@ def check_run_admission(index):
                 yield Violation("runs_follow_integration", run.id, run.observations[0])
             for submission in run.submissions:
                 earlier_count = bisect.bisect_left(submitted_times, submission.completed_at)
-                is_admissible = run.first_seen_at < submission.invoked_at or (
+                if submission.error != "ConflictError":
+                    continue
+                is_admitted = run.first_seen_at < submission.invoked_at
+                is_lost = index.find_run_loss(run) < submission.completed_at
+                if (is_lost or not is_admitted) and names_hospital_at_limit(run, submission):
+                    continue
+                if is_admitted or (
                     integration_seen_at < submission.invoked_at and earlier_count <= max_runs
-                )
-                if submission.error == "ConflictError" and is_admissible:
+                ):
                     yield Violation("run_refusals_have_a_cause", run.id, submission)
 
 

@@ -177,19 +177,29 @@ def _list_flights(index, log):
             yield log.holds[run_id], sent_at, min([answered_at, *later_changes[:1]])
 
 
-def check_escrow_windows(index):
+def _list_window_uses(index):
+    """Yield, as each envelope leaves, its charge, those in flight before it, and its window."""
     for log in index.ledgers.values():
         windows, changes = _find_widest_windows(log), []
         for hold, sent_at, answered_at in _list_flights(index, log):
             changes += [(sent_at, hold.charge, hold.run_id), (answered_at, -hold.charge, "")]
         total = 0
         for time, charge, run_id in sorted(changes):
-            # A larger envelope goes alone.
-            if charge > 0 < total and total + charge > windows[run_id]:
-                yield Violation(
-                    "envelopes_stay_within_the_window", log.dataset, (run_id, time, total)
-                )
+            if charge > 0:
+                yield charge, total, windows[run_id], log.dataset, (run_id, time, total)
             total += charge
+
+
+def count_filled_windows(index):
+    """Return how many envelopes have left no room in the escrow window for an equal one."""
+    return sum(total + 2 * charge > size for charge, total, size, *_ in _list_window_uses(index))
+
+
+def check_escrow_windows(index):
+    for charge, total, size, dataset, evidence in _list_window_uses(index):
+        # A larger envelope goes alone.
+        if total and total + charge > size:
+            yield Violation("envelopes_stay_within_the_window", dataset, evidence)
 
 
 def check_tapped_releases(index):

@@ -107,6 +107,9 @@ class Report:
         for run in self.index.runs.values():
             if run.result:
                 counts[f"Run {run.results[0].view.state}"] += 1
+                counts["Run with the default min_contributors"] += (
+                    run.submission.min_contributors is None
+                )
                 counts["Run resumed"] += run.result.is_resumed
                 counts["Run with another closure"] += run.id in self.index.other_closures
                 counts.update(f"Exclusion {reason}" for reason in run.result.excluded.values())
@@ -129,6 +132,7 @@ class Report:
             counts["Claim repeated"] += len(claims) - len(set(claims))
             # An owner repeats the claim of an envelope that may have arrived as a query.
             counts["Claim repeated"] += bool(claims and claims[0] and "" in claims)
+        counts["Envelope that filled the escrow window"] = releases.count_filled_windows(self.index)
         counts["RunRead 1 s after the deadline, hub undisturbed"] = len(
             list(runs.list_late_reads(self.index))
         )

@@ -33,6 +33,7 @@ _DECISION_RULES = {
 _ORDER_RULES = {"listings_are_current", "reads_reflect_decisions", "request_reads_are_monotonic"}
 # A contributor that has no fault stores a run's closure within this time.
 _MAX_CLOSURE_FETCH_SECONDS = 10
+_LIMIT_MESSAGE = "would decline the run as"
 
 
 def check_losses(index):
@@ -255,6 +256,9 @@ def _is_lost_by_hub(index, rule, subject, evidence):
             is_refused = any(item.message.startswith(MAX_RUNS_MESSAGE) for item in run.operations)
             request = index.requests[run.submission.request_id]
             is_refused &= len(request.runs) > request.submission.max_runs
+            # Or a hospital can no longer pay. run_refusals_have_a_cause checks that refusal.
+            if rule == "admitted_runs_end" and run.submission.min_contributors is None:
+                is_refused |= any(_LIMIT_MESSAGE in item.message for item in run.submissions)
             return (
                 is_refused and index.find_run_loss(run) < math.inf and not _is_debited(index, run)
             )

@@ -179,7 +179,9 @@ def _list_source_request_ids(log, run_id):
     return [source.request_id for source in sources]
 
 
-def check_exclusions(index):
+def build_cause_test(index):
+    """Return a function that tells whether a dataset can have given a run a reason by a time."""
+
     @functools.cache
     def get_minimum_remaining(dataset):
         log = index.ledgers[dataset]
@@ -267,6 +269,11 @@ def check_exclusions(index):
             return margin < get_max_charge(dataset, run.submission.epsilon)
         return reason in _PROGRESS_STATES
 
+    return has_cause
+
+
+def check_exclusions(index):
+    has_cause = build_cause_test(index)
     for run in index.runs.values():
         for operation in run.observations:
             for dataset in run.submission.datasets:
@@ -362,6 +369,10 @@ def check_recovery(index):
     """An owner that a fault has left stalled would otherwise pass as merely late."""
     for burst in index.list_events(history.Burst):
         for run in (index.runs[key] for key in burst.run_ids if burst.is_final):
+            # run_refusals_have_a_cause requires a hospital that cannot pay.
+            errors = {(item.error, item.min_contributors) for item in run.submissions}
+            if errors == {("ConflictError", None)}:
+                continue
             if not run.result or "deadline" in run.result.excluded.values():
                 yield Violation("repaired_owners_answer", run.id, run.operations[-1])
 
