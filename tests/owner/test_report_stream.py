@@ -145,3 +145,19 @@ def test_padding_grows_past_slow_start_but_not_on_a_slow_link(seconds, has_grown
     estimator.record_padding(seconds, 1 + seconds)
     assert estimator.may_send_padding(1 + seconds) == has_grown
     assert (estimator.choose_padding_bytes(envelope_byte_count) > byte_count) == has_grown
+
+
+@pytest.mark.parametrize(("transit_seconds", "expected_count"), [(0.03, 2), (0.45, 7)])
+def test_only_a_slow_hub_and_no_slow_link_limits_the_reports_to_two(
+    transit_seconds, expected_count
+):
+    async def count_outstanding_reports():
+        async with open_stream(7) as hub:
+            durations = {"report_seconds": 0.5, "transit_seconds": transit_seconds}
+            with mock.patch.multiple(LinkEstimator, **durations):
+                hub.now = 0.5
+                for reply in hub.replies.values():
+                    reply.set_result([])
+                return len(await hub.take_numbers())
+
+    assert asyncio.run(count_outstanding_reports()) == expected_count

@@ -67,9 +67,9 @@ def compute_zcdp_charge(limit: int, remaining: int, remaining_rho: int, rho: int
 
 def compute_charge(budget: BudgetStatus, cost: int) -> Charge:
     """Return the charge of a new debit with a cost under the budget's accountant."""
-    budget, policy = add_reserve(budget), budget.policy
-    if policy.accountant == "basic":
+    if (policy := budget.policy).accountant == "basic":
         return Charge(cost)
+    budget = add_reserve(budget)
     rho, remaining = convert_to_rho(cost, policy.zcdp_move or None), policy.budget - budget.spent
     if cost > accountant.MAX_ZCDP_CAP:
         # A saturated cost stands for any larger one.

@@ -1,5 +1,7 @@
 """Verification that every dataset of a request has approved its exact hash."""
 
+import functools
+
 from riverbend.protocol.documents import (
     DecisionDocument,
     EndorsementDocument,
@@ -13,6 +15,9 @@ from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.ledger import IntegrationEntry
 from riverbend.system.errors import PermissionDeniedError
 from riverbend.transport.identity import Credentials, Identity, Verifier
+
+# A worker gets a run for each part of its scan, and again to seal it.
+_MAX_VERIFIED_RUN_COUNT = 256
 
 
 def verify_integration(verifier: Verifier, integration: IntegrationEntry) -> RequestDocument:
@@ -37,9 +42,14 @@ def verify_integration(verifier: Verifier, integration: IntegrationEntry) -> Req
 
 def verify_run(credentials: Credentials, signed: Signed) -> tuple[RunDocument, Identity]:
     """Return a run and its signer, if its researcher signed it with a valid certificate."""
-    signer = credentials.verifier.verify("run", extract_signed_part(signed))
+    signer = _verify_run_signature(credentials.verifier, signed)
     credentials.revocations.check_identity(signer)
     run = decode(signed.payload, RunDocument)
     if signer.name != run.researcher:
         raise PermissionDeniedError(f"{signer.name} signed a run in another's name")
     return run, signer
+
+
+@functools.lru_cache(_MAX_VERIFIED_RUN_COUNT)
+def _verify_run_signature(verifier: Verifier, signed: Signed) -> Identity:
+    return verifier.verify("run", extract_signed_part(signed))

@@ -104,7 +104,8 @@ class Endpoint:
     @property
     def is_responsive(self) -> bool:
         """Whether the endpoint is connected, and no ping is overdue."""
-        return self.is_connected and not (self._silence and self._silence.done())
+        connection, silence = self._connection, self._silence
+        return not (connection is None or connection.is_closed or (silence and silence.done()))
 
     def get_progress_notice_time(self) -> float:
         """Return the event loop's time at the replica's last progress notice."""

@@ -296,7 +296,7 @@ class GroupClient:
 
     def has_responsive_endpoint(self) -> bool:
         """Return whether a replica is connected and answers pings."""
-        return any(item.is_responsive for item in self.endpoints)
+        return self._current.is_responsive or any(item.is_responsive for item in self.endpoints)
 
     async def _race_dials(self, timeout_seconds: float) -> None:
         """Dial two endpoints at once, until one is responsive or all have failed."""

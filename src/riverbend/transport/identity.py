@@ -141,6 +141,8 @@ class RevocationList(msgspec.Struct, frozen=True):
 
     def is_revoked(self, identity: Identity) -> bool:
         """Tell whether the identity's certificate, its key, its member or its group is revoked."""
+        if not (self.serial_numbers or self.public_keys or self.issue_limits):
+            return False
         limit = self.get_issue_limit(identity.name, identity.group, identity.public_key)
         if limit and read_issue_number(int(identity.serial_number, 16)) < limit:
             return True

@@ -20,6 +20,8 @@ class ApprovedRequest(NamedTuple):
     limits: RunLimits
     code: bytes
     code_digest: bytes
+    # That of the release.
+    value_count: int
 
 
 class ApprovedCode:
@@ -36,7 +38,8 @@ class ApprovedCode:
         payload = self._read_request(request_id, dataset)
         document = decode(payload, RequestDocument)
         code = encode(tasks.extract_code(document))
-        request = ApprovedRequest(RunLimits(document), code, hashlib.sha256(code).digest())
+        fields = code, hashlib.sha256(code).digest(), document.release.value_count
+        request = ApprovedRequest(RunLimits(document), *fields)
         return self._requests.store_value((request_id, dataset), request, len(payload))
 
     def authorize_task(self, task: tasks.Task) -> tasks.Assignment:

@@ -7,6 +7,7 @@ entry. So a lone run's first hold never waits, and batches grow with the load.
 import asyncio
 import collections
 import math
+import operator
 from collections.abc import Callable, Container, Iterator, Mapping
 from dataclasses import dataclass
 
@@ -299,7 +300,8 @@ class DebitQueue:
     def _iterate_holds(self, full_windows: Container[str]) -> Iterator[_QueuedHold]:
         """Under overload the oldest runs would all be late, so those that may be come last."""
         now, late = self._get_time(), []
-        held_byte_count = sum(len(debit.partial) for debit in self._state.debits.outbox.values())
+        partials = map(operator.attrgetter("partial"), self._state.debits.outbox.values())
+        held_byte_count = sum(map(len, partials))
         for queued in self._holds.iterate_items(full_windows):
             if now >= queued.deadline or queued.result.done():
                 self._holds.remove_item(queued)

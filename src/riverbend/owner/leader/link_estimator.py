@@ -198,6 +198,10 @@ class LinkEstimator:
         """Return how many bytes of envelopes may be outstanding in reports."""
         return max(self._compute_message_bytes(self._compute_report_seconds()), _MIN_MEASURED_BYTES)
 
+    def fits_in_report(self, byte_count: int) -> bool:
+        """Tell whether byte_count is at most compute_report_bytes."""
+        return byte_count <= _MIN_MEASURED_BYTES or byte_count <= self.compute_report_bytes()
+
     def estimate_delivery_seconds(self, byte_count: int) -> float:
         """Return the time that a report needs if byte_count bytes must be transferred first."""
         transfer_seconds = _TRANSFER_FACTOR * self._upload_seconds_per_byte * byte_count

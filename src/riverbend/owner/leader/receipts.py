@@ -48,6 +48,10 @@ class ReceiptBuilder:
         """Tell whether the ledger has records that no receipt has carried."""
         return self.position < self._state.ledger.position
 
+    def has_changes(self) -> bool:
+        """Tell whether a record or a dataset's change may be missing from the reports so far."""
+        return min(self.position, self._dataset_position) < self._state.ledger.position
+
     def build_report(self, session: int, number: int, may_defer: bool = False) -> Report:
         """Return what is new since the last call. may_defer omits a receipt that can wait."""
         loss_position = self._state.ledger.values.get("loss_position", 0)

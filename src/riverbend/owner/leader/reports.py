@@ -33,6 +33,8 @@ _ENVELOPE_TIMEOUT_SECONDS = 2.0
 # A report also waits for the hub's disks, so its window is about twice that of pulls. A reply that
 # takes longer than this shows an overloaded hub, for which fewer and larger reports are cheaper.
 _OVERLOAD_SECONDS = 0.15
+# The reports that may be outstanding while the hub alone takes that long.
+_OVERLOAD_WINDOW_SIZE = 2
 _RETRY_SECONDS = 0.05
 # Settlements wait this long for a receipt that has other records too.
 _RECEIPT_DELAY_SECONDS = 1.0
@@ -147,14 +149,22 @@ class ReportStream:
         self._queue.estimator = self._estimator
         while True:
             self._queue.needs_report.clear()
-            if not (self._has_capacity() and self._start_report()):
+            if not (self._has_capacity() and self._start_report() and self._may_have_more()):
                 await self._queue.needs_report.wait()
+
+    def _may_have_more(self) -> bool:
+        """Tell whether the last report may have been cut short by one of its limits."""
+        has_many_claims = len(self._claimed_positions) >= _MAX_CLAIM_COUNT
+        return bool(has_many_claims or self._envelopes.items or self._receipts.has_changes())
 
     def _has_capacity(self) -> bool:
         window_size = self._link.window_size + self._extra_window_size
-        if self._estimator.report_seconds > _OVERLOAD_SECONDS and self._queue.window.is_half_full():
-            # The receipts of the next envelopes must not wait for the verdicts on these.
-            window_size = max(window_size, 2)
+        if (report_seconds := self._estimator.report_seconds) > _OVERLOAD_SECONDS:
+            if report_seconds - self._estimator.transit_seconds > _OVERLOAD_SECONDS:
+                window_size = min(window_size, _OVERLOAD_WINDOW_SIZE)
+            if self._queue.window.is_half_full():
+                # The receipts of the next envelopes must not wait for the verdicts on these.
+                window_size = max(window_size, _OVERLOAD_WINDOW_SIZE)
         # The hub would refuse a new report that overtakes a repeated one.
         return len(self._has_failed) < window_size and not any(self._has_failed.values())
 

@@ -54,8 +54,7 @@ class DrawReuser:
 
     def count_values(self, terms: RunTerms) -> int:
         """Return the number of values in one draw of a run."""
-        request = self._code.get_request(terms.request_id, terms.dataset).limits.request
-        return request.release.value_count
+        return self._code.get_request(terms.request_id, terms.dataset).value_count
 
     def plan_run(self, terms: RunTerms, run: RunDocument) -> RunTerms:
         """Return terms with the cheapest plan for run."""

@@ -49,6 +49,8 @@ _YEAR_POLL_SECONDS = 0.02
 _CLOCK_INTERVAL_MILLISECONDS = 3_600_000
 # Within the committed day, the clocks are compared at most this often.
 _CLOCK_CHECK_SECONDS = 0.2
+# This close to midnight, they are compared for every run and envelope.
+_DAY_MARGIN_SECONDS = 10.0
 
 
 @dataclass
@@ -78,8 +80,8 @@ class HubSession:
     # The hub's Unix time in its last reply.
     _hub_clock = 0.0
     _clock_check_time = -math.inf
-    # The last result of _get_latest_day, and the event loop's time and _hub_clock that it had.
-    _latest_day, _latest_day_inputs = 0, (-math.inf, 0.0)
+    # The last result of _get_latest_day, and the event loop's time until which it holds.
+    _latest_day, _latest_day_expiry_time = 0, -math.inf
 
     def list_problems(self) -> list[str]:
         """Return why a restore of the hub or of this hospital could now lose data."""
@@ -155,6 +157,8 @@ class HubSession:
 
     async def _handle_work(self, work: hub_calls.Work, answered_at: float) -> None:
         self._state.check_session(self._session_id)
+        if abs(work.clock - self._hub_clock) >= _DAY_MARGIN_SECONDS / 2:
+            self._latest_day_expiry_time = -math.inf
         self._hub_clock = work.clock
         self._fetcher.receive_closures(work)
         if answered_at - self.answered_at > hub_calls.OWNER_SILENCE_SECONDS:
@@ -212,10 +216,12 @@ class HubSession:
 
     def _get_latest_day(self) -> int:
         """Budgets.day follows the slower side, which is safe for pacing but not for an expiry."""
-        if (inputs := (self._link.get_time(), self._hub_clock)) != self._latest_day_inputs:
+        if (now := self._link.get_time()) >= self._latest_day_expiry_time:
             clocks, replica_count = self._peers.list_clocks(True), len(self._replica.members)
             latest_time = choose_latest_time(self._hub_clock, clocks, replica_count)
-            self._latest_day, self._latest_day_inputs = get_utc_day(latest_time), inputs
+            self._latest_day = get_utc_day(latest_time)
+            is_day_ending = get_utc_day(latest_time + _DAY_MARGIN_SECONDS) != self._latest_day
+            self._latest_day_expiry_time = now + _CLOCK_CHECK_SECONDS * (not is_day_ending)
         return self._latest_day
 
     def _start_year_if_due(self, hub_clock: float) -> bool:

@@ -62,7 +62,7 @@ class EnvelopeUploader:
 
     def needs_upload(self, byte_count: int) -> bool:
         """Tell whether an envelope of byte_count bytes is too large for a report."""
-        return byte_count > self._link.estimator.compute_report_bytes()
+        return not self._link.estimator.fits_in_report(byte_count)
 
     def find_key(self, run_id: str, partial: bytes) -> bytes:
         """Return the key of a complete upload of partial, or else empty bytes."""

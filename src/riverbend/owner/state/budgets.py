@@ -208,7 +208,7 @@ class Budgets:
 
     def get_budget(self, dataset: str, year: int | None = None) -> BudgetStatus:
         """Return a dataset's budget in year, by default the open one."""
-        year = year or self.year
+        year = year or self._values.get("year", 0)
         budget = self.statuses.get((dataset, year)) or self.find_budget(dataset, year)
         if budget is None:
             raise NotFoundError(f"dataset {dataset!r} has no budget in {year}")

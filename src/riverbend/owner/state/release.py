@@ -147,8 +147,10 @@ class ReleaseRule:
         # A limit of 0 is how a data owner stops all runs, so it stops the free ones too.
         if not (policy := self._budgets.get_budget(run.dataset).policy).budget:
             return "budget_exhausted"
-        caps = self._list_caps(policy, run)
-        return next((f"{scope}_cap" for scope, _, cap in caps if not cap), None)
+        for scope, _, cap in self._list_caps(policy, run):
+            if not cap:
+                return f"{scope}_cap"
+        return None
 
     def find_obstacle(self, run: RunTerms) -> str | None:
         """Return why run cannot be debited now, or None if it can."""
@@ -224,13 +226,14 @@ class ReleaseRule:
 
     def _list_caps(self, policy: Policy, run: RunTerms | DebitEntry) -> list[tuple[str, str, int]]:
         """Return the scope, key and amount of each cap that applies to run."""
-        is_library = self._governance.requests[run.request_id, run.dataset].is_library
-        caps = (
-            ("request", run.request_id, policy.request_cap),
-            ("researcher", run.researcher, policy.get_researcher_cap(run.researcher)),
-            ("library", run.researcher, policy.get_library_cap() if is_library else None),
-        )
-        return [(scope, key, cap) for scope, key, cap in caps if cap is not None]
+        caps = []
+        if policy.request_cap is not None:
+            caps.append(("request", run.request_id, policy.request_cap))
+        if (cap := policy.get_researcher_cap(run.researcher)) is not None:
+            caps.append(("researcher", run.researcher, cap))
+        if self._governance.requests[run.request_id, run.dataset].is_library:
+            caps.append(("library", run.researcher, policy.get_library_cap()))
+        return caps
 
     def is_paced(self, budget: BudgetStatus, run: RunTerms) -> bool:
         """Tell whether run is charged to the paced share of budget."""
@@ -327,7 +330,8 @@ class ReleaseRule:
 
     def _store_candidate(self, debit: Debit, run: Signed, candidate: Candidate) -> None:
         entry = debit.entry
-        if entry.epsilon:
+        # The question of an early debit stays, since that has pinned all of its inputs.
+        if entry.epsilon and not (debit.question and entry.options.inputs_id):
             fields = (entry.parameters, entry.publication_id, candidate.engine_version)
             debit.question = self.reuse.compute_question(entry, *fields)
         debit.partial = candidate.partial

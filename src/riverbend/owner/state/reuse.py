@@ -103,6 +103,8 @@ class ReuseRule:
     def find_source_prohibition(self, debit: Debit) -> str | None:
         """Return why one of the earlier draws in the partial of debit may not leave."""
         options = debit.entry.options
+        if not (options.reused_run_ids or options.reserved_run_id):
+            return None
         run_ids = filter(None, (*options.reused_run_ids, options.reserved_run_id))
         sources = filter(None, map(self._debits.find_debit, run_ids))
         return next(filter(None, map(self._find_draw_prohibition, sources)), None)
