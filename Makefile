@@ -2,9 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --no-compile \
 	--constraint requirements.lock --editable
-# The editable install compiles the kernels, so a changed C source installs again.
-BUILD_INPUTS := pyproject.toml requirements.lock $(wildcard setup.py) \
-	$(shell find src -name '*.[ch]')
+BUILD_INPUTS := pyproject.toml requirements.lock
 # pip compiles no editable source, and without bytecode each node process would compile it again.
 COMPILE := $(BIN)/python -m compileall -q src
 # pip would use one core for this. Like pip, it ignores the files that do not compile.

@@ -20,7 +20,7 @@ import pyarrow
 import pyarrow.parquet
 
 from benchmarks.deployment import approve_requests, connect_user
-from benchmarks.options import add_switch_options, apply_switches, parse_count
+from benchmarks.options import parse_count
 from riverbend.client.asynchronous import AsyncClient
 from riverbend.deploy.local.cluster import LocalCluster, create_temporary_cluster
 from riverbend.deploy.provisioning import ClusterSettings
@@ -130,7 +130,6 @@ def main() -> None:
     parser.add_argument("--function", choices=("avg", "median"), default="median")
     parser.add_argument("--trials", type=parse_count, default=12)
     parser.add_argument("--linear", action="store_true", help="aggregate visits instead of pairs")
-    add_switch_options(parser)
     arguments = parser.parse_args()
     template = _LINEAR_SQL if arguments.linear else _PAIR_SQL
     queries = [template.format(arguments.function, index) for index in range(arguments.trials + 1)]
@@ -139,8 +138,7 @@ def main() -> None:
             Path(directory), arguments.rows, arguments.patient_rows, arguments.patients
         )
         settings = ClusterSettings(hospital_count=2, researcher_count=0, data_files=paths)
-        edit_config = partial(apply_switches, arguments=arguments)
-        with create_temporary_cluster(settings, edit_config) as cluster, cluster.run():
+        with create_temporary_cluster(settings) as cluster, cluster.run():
             asyncio.run(_compare_hospitals(cluster, queries))
 
 

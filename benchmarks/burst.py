@@ -54,7 +54,6 @@ def _build_parser() -> argparse.ArgumentParser:
         metavar="DIRECTORY",
         help="record the bursts in this new directory for benchmarks.phases, and print the tables",
     )
-    options.add_switch_options(parser)
     parser.add_argument("--fsync-delay", type=float, default=0.0, help="seconds added to each")
     parser.add_argument("--fault", choices=FAULT_KINDS, help="inject this into every burst")
     parser.add_argument("--fault-at", type=float, help="seconds; default: half of --window")
@@ -86,8 +85,7 @@ def main(argument_list: Sequence[str] | None = None) -> int:
 
     def edit_config(config: NodeConfig) -> NodeConfig:
         config = enable_tracing(config) if arguments.trace else config
-        config = msgspec.structs.replace(config, shares_cores=arguments.shares_cores)
-        return options.apply_switches(config, arguments)
+        return msgspec.structs.replace(config, shares_cores=arguments.shares_cores)
 
     if arguments.from_files:
         arguments.data_directory = import_snapshots(settings, arguments.data_directory)

@@ -1,10 +1,9 @@
-"""CPU time of compiled scans against the interpreter's, and the share of statistics that compile.
+"""CPU time of compiled scans, with and without padded heavy tiles, and their p.
 
     python -m benchmarks.compiled_scans DIRECTORY... [--rows 30000000] [--instruction-set avx2]
 
-The executors alternate on the same runs, each with cold CPU caches, and every value is compared.
-A burst draws --burst runs from one directory. The interpreter takes them in batches of one
-statistic, and compiled scans in passes of --pass-size runs of any statistics.
+Each run starts with cold CPU caches. DuckDB checks the first --checks runs of each statistic.
+A burst draws --burst runs from one directory, in passes of --pass-size runs of any statistics.
 """
 
 import argparse
@@ -24,13 +23,12 @@ import numpy as np
 
 from benchmarks.engine import Timer, draw_parameters
 from benchmarks.machine import describe_hardware
-from riverbend.engine import _kernels as kernels
 from riverbend.engine.compiled.executor import CompiledStatistic, compile_plan
 from riverbend.engine.compiled.ir.function import UnsupportedPlanError
 from riverbend.engine.compiled.morsels import list_morsels
 from riverbend.engine.compiled.passes import BoundRun, scan_morsels
 from riverbend.engine.compiled.toolchain import list_instruction_sets
-from riverbend.engine.executor import PreparedStatistic, prepare_statistic
+from riverbend.engine.reference.executor import ReferenceStatistic
 from riverbend.engine.synthetic import create_synthetic_snapshot
 from riverbend.model.request_file import load_request_draft
 from riverbend.model.schema import load_schema
@@ -39,15 +37,13 @@ from riverbend.query.compiler import compile_statistic
 from riverbend.query.render.expression_sql import Parameters
 from riverbend.storage.snapshot import Snapshot, open_snapshot
 
-_INTERPRETED_BATCH_SIZE = 4
-
 
 class Case(NamedTuple):
     """One statistic in both executors."""
 
     name: str
     statistic: Statistic
-    interpreted: PreparedStatistic
+    oracle: ReferenceStatistic
     compiled: CompiledStatistic
     compile_seconds: float
 
@@ -67,33 +63,28 @@ def load_cases(directory: Path, snapshot: Snapshot, options: argparse.Namespace)
             print(f"{path.stem:36} does not compile: {error}")
             continue
         seconds = time.monotonic() - started_at
-        yield Case(path.stem, draft.statistic, prepare_statistic(plan, snapshot), compiled, seconds)
+        yield Case(
+            path.stem, draft.statistic, ReferenceStatistic(plan, snapshot), compiled, seconds
+        )
 
 
 def measure_case(case: Case, timer: Timer, options: argparse.Namespace) -> list[float]:
-    """Return the mean CPU seconds of a lone run: interpreted, compiled, and also padded."""
+    """Return the mean CPU seconds of a lone run: without and with padding."""
     generator, durations = random.Random(f"{options.seed} {case.name}"), []
-    for _ in range(options.runs):
+    for index in range(options.runs):
         parameters = draw_parameters(case.statistic, generator)
-        executors = case.interpreted.execute, case.compiled.execute
         # This also derives the tiles that the run reads.
-        if not np.array_equal(*(execute(parameters) for execute in executors)):
+        values = case.compiled.execute(parameters)
+        if index < options.checks and not np.array_equal(values, case.oracle.execute(parameters)):
             raise SystemExit(f"{case.name} has different values with {parameters}")
-        functions = [functools.partial(execute, parameters) for execute in executors]
+        functions = [functools.partial(case.compiled.execute, parameters)]
         functions.append(functools.partial(case.compiled.execute_batch, [parameters], 0, 1, True))
         durations.append(list(map(timer.measure_seconds, functions)))
     return list(np.mean(durations, 0))
 
 
-def _interpret_runs(runs: Sequence[tuple[Case, Parameters]]) -> None:
-    for case in {case.name: case for case, _ in runs}.values():
-        batch = [parameters for other, parameters in runs if other is case]
-        for first in range(0, len(batch), _INTERPRETED_BATCH_SIZE):
-            case.interpreted.execute_batch(batch[first:][:_INTERPRETED_BATCH_SIZE])
-
-
 def _scan_runs(runs: Sequence[tuple[Case, Parameters]], pass_size: int) -> list[Any]:
-    """Like the interpreter's batches, a pass has runs of few statistics, and equal runs once."""
+    """A pass has runs of few statistics, and equal runs once."""
     keys = [(case.name, *sorted(parameters.items())) for case, parameters in runs]
     order, values = sorted(range(len(runs)), key=lambda index: keys[index][0]), {}
     morsels = list_morsels(len(runs[0][0].compiled.snapshot.segments))
@@ -111,33 +102,30 @@ def measure_burst(cases: Sequence[Case], timer: Timer, options: argparse.Namespa
         generator = random.Random(seed)
         drawn = generator.choices(cases, k=options.burst)
         runs = [(case, draw_parameters(case.statistic, generator)) for case in drawn]
-        expected = [case.interpreted.execute(parameters) for case, parameters in runs]
+        expected = [case.compiled.execute(parameters) for case, parameters in runs]
         if not all(map(np.array_equal, _scan_runs(runs, options.pass_size), expected)):
             raise SystemExit("a shared pass has different values")
-        sizes = _INTERPRETED_BATCH_SIZE, options.pass_size
-        scans = (functools.partial(_scan_runs, runs, size) for size in sizes)
-        functions = functools.partial(_interpret_runs, runs), *scans
-        old, lone, shared = (timer.measure_seconds(x) * 1000 / len(runs) for x in functions)
+        scans = (functools.partial(_scan_runs, runs, size) for size in (4, options.pass_size))
+        lone, shared = (timer.measure_seconds(scan) * 1000 / len(runs) for scan in scans)
         print(
-            f"burst {seed}, ms per run: interpreter {old:.2f}, passes of 4 {lone:.2f}, "
-            f"of {options.pass_size} {shared:.2f} ({old / shared:.2f} times faster)"
+            f"burst {seed}, ms per run: passes of 4 {lone:.2f}, of {options.pass_size} {shared:.2f}"
         )
 
 
 def run_benchmark(snapshot: Snapshot, options: argparse.Namespace) -> None:
     """Print a table for each directory."""
-    kernels.select_instruction_set(options.instruction_set)
     snapshot.prefault()
     timer = Timer()
     print(describe_hardware(snapshot.directory))
     print(f"{snapshot.row_count:,} rows, {options.instruction_set}")
     for directory in options.directories:
-        print(f"{directory!s:36} ms: interpreted, compiled, padded; compiler s; old p, p in us")
+        print(f"{directory!s:36} ms: unpadded, padded; compiler s; p in us")
         cases, rows = list(load_cases(directory, snapshot, options)), []
         for case in cases:
             durations = [seconds * 1e3 for seconds in measure_case(case, timer, options)]
-            limits = case.compiled.plan.patient_seconds, case.compiled.count_scan_seconds()
-            rows.append([*durations, case.compile_seconds, *(x * 1e6 for x in limits)])
+            rows.append(
+                [*durations, case.compile_seconds, case.compiled.count_scan_seconds() * 1e6]
+            )
             print(f"{case.name:36}", *(f"{item:9.2f}" for item in rows[-1]), flush=True)
         for summarize in (statistics.mean, statistics.median, max):
             columns = (summarize(column) for column in zip(*rows, strict=True))
@@ -165,6 +153,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1, help="of the data and the parameters")
     parser.add_argument("--snapshot", type=Path, help="an existing snapshot, instead of new data")
     parser.add_argument("--runs", type=int, default=3, help="timed runs of each statistic")
+    parser.add_argument("--checks", type=int, default=1, help="runs that DuckDB repeats")
     parser.add_argument("--burst", type=int, default=150, help="the runs of a burst, or 0")
     parser.add_argument("--pass-size", type=int, default=32)
     add_common_options(parser)

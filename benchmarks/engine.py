@@ -1,9 +1,8 @@
-"""CPU time of one partial for each statistic, against DuckDB and the memory roofline.
+"""CPU time of one partial for each statistic, against DuckDB.
 
     python -m benchmarks.engine [--requests DIRECTORY] [--rows 30000000] [--seed 1] [--variant 0]
 
-Each execution has fresh parameters and starts with cold CPU caches. The roofline is the time to
-read, at this core's measured bandwidth, the cache lines of the snapshot that an execution reads.
+Each execution has fresh parameters and starts with cold CPU caches. Heavy tiles are not padded.
 """
 
 import argparse
@@ -22,19 +21,18 @@ from typing import NamedTuple
 import numpy as np
 
 from benchmarks.duckdb_cache import create_cache_file
-from benchmarks.engine_traffic import count_snapshot_bytes
 from benchmarks.machine import describe_hardware
 from benchmarks.rows_read import find_scanned_tables
 from benchmarks.workload import CATEGORY_SHARES, EXAMPLES_DIRECTORY, _draw_parameter
-from riverbend.engine import _kernels as kernels
 from riverbend.engine import executor
+from riverbend.engine.compiled.toolchain import list_instruction_sets
 from riverbend.engine.reference import executor as reference
-from riverbend.engine.scalars.binder import Parameters
 from riverbend.engine.synthetic import create_synthetic_snapshot
 from riverbend.model.request_file import load_request_draft
 from riverbend.model.schema import load_schema
 from riverbend.model.statistic import Statistic, decode_parameters
 from riverbend.query.compiler import compile_statistic
+from riverbend.query.render.expression_sql import Parameters
 from riverbend.storage.snapshot import Snapshot, open_snapshot
 
 _EVICTION_BYTES = 128 << 20
@@ -44,10 +42,8 @@ class Result(NamedTuple):
     """The measurements of one statistic. Times are CPU seconds."""
 
     category: str
-    first_seconds: float
     mean_seconds: float
     max_seconds: float
-    byte_count: float
     duckdb_seconds: float
     is_correct: bool
     # Of all tables that the plan scans.
@@ -67,14 +63,6 @@ class Timer:
         function()
         return time.process_time() - started_at
 
-    def measure_bandwidth(self) -> float:
-        """Return the bytes per second at which the fastest kernel reads memory."""
-        length = 4 * _EVICTION_BYTES
-        vector = kernels.map_vector(np.ones(length + 512, np.uint8).data, 0, length // 8, 64)
-        return length / min(
-            self.measure_seconds(lambda: kernels.sum_values(vector)) for _ in range(3)
-        )
-
 
 def draw_parameters(statistic: Statistic, generator: random.Random) -> Parameters:
     """Return random values from the domains of the statistic's parameters."""
@@ -93,15 +81,17 @@ def measure_statistic(
     generator = random.Random(f"{options.seed} {path.stem}")
     batches = [
         [draw_parameters(statistic, generator) for _ in range(options.batch_size)]
-        for _ in range(options.runs + 1)
+        for _ in range(options.runs)
     ]
     runs = [batch[0] for batch in batches]
-    prepared = executor.prepare_statistic(plan, snapshot)
-    first, *times = (
+    prepared = executor.prepare_statistic(plan, snapshot, options.instruction_set)
+    # This derives the tiles, which a worker gets from its node.
+    for batch in batches:
+        prepared.execute_batch(batch)
+    times = [
         timer.measure_seconds(functools.partial(prepared.execute_batch, batch)) / len(batch)
         for batch in batches
-    )
-    byte_count = statistics.mean(count_snapshot_bytes(snapshot, prepared, run) for run in runs[1:4])
+    ]
     oracle, duckdb_times, is_correct = reference.prepare_statistic(plan, snapshot), [], True
     for run in runs[: options.checks]:
         started_at = time.process_time()
@@ -112,10 +102,8 @@ def measure_statistic(
     table_names = find_scanned_tables(statistic, snapshot.schema)
     return Result(
         path.parent.name,
-        first,
         statistics.mean(times),
         max(times),
-        byte_count,
         duckdb_seconds,
         is_correct,
         sum(snapshot.get_table(name).row_count for name in table_names),
@@ -144,22 +132,14 @@ def run_benchmark(snapshot: Snapshot, options: argparse.Namespace) -> bool:
     ]
     if options.checks:
         create_cache_file(snapshot)
-    kernels.select_instruction_set(options.instruction_set)
     snapshot.prefault()
     timer = Timer()
-    bandwidth = timer.measure_bandwidth()
-    print(f"{snapshot.row_count:,} rows, {options.instruction_set}, {bandwidth / 1e9:.0f} GB/s")
-    print(
-        f"{'CPU ms':32}{'first':>8}{'mean':>8}{'max':>8}{'MB read':>9}{'roofline':>9}{'DuckDB':>8}"
-    )
+    print(f"{snapshot.row_count:,} rows, {options.instruction_set}")
+    print(f"{'CPU ms':32}{'mean':>8}{'max':>8}{'DuckDB':>8}")
 
     def print_row(name: str, get_value: Callable[[str], float], remark: str = "") -> None:
-        times = "".join(
-            f"{get_value(f'{key}_seconds') * 1000:8.2f}" for key in ("first", "mean", "max")
-        )
-        byte_count, duckdb_ms = get_value("byte_count"), get_value("duckdb_seconds") * 1000
-        roofline = f"{byte_count / 1e6:9.1f}{byte_count / bandwidth * 1000:9.2f}"
-        print(f"{name:32}{times}{roofline}{duckdb_ms:8.0f}{remark}", flush=True)
+        values = (get_value(f"{key}_seconds") * 1000 for key in ("mean", "max", "duckdb"))
+        print(f"{name:32}" + "{:8.2f}{:8.2f}{:8.0f}".format(*values) + remark, flush=True)
 
     results = []
     for path in paths:
@@ -201,7 +181,7 @@ def main() -> int:
         "--batch-size", type=int, default=1, help="runs in an execution; times are for one run"
     )
     parser.add_argument("--checks", type=int, default=2, help="executions that DuckDB repeats")
-    names = kernels.list_instruction_sets()
+    names = list_instruction_sets()
     parser.add_argument("--instruction-set", choices=names, default=names[0])
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:

@@ -89,8 +89,7 @@ def write_part(directory: Path, file_format: str, row_count: int, seed: int) -> 
 def check_segment(path: Path, index: int) -> tuple[int, ...]:
     """Return the checksums of one segment of the snapshot at path."""
     snapshot = open_snapshot(path)
-    patient = sum(segment.patient_count for segment in snapshot.manifest.segments[:index])
-    (batch,) = snapshot.read_batches(None, range(patient, patient + 1))
+    batch = snapshot.create_row_reader(index)(0, snapshot.manifest.segments[index].patient_count)
     return compute_checksums(batch)
 
 

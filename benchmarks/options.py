@@ -8,16 +8,12 @@ from collections.abc import Sequence
 from decimal import Decimal
 from pathlib import Path
 
-import msgspec
-
 from benchmarks.barrier import ShardBarrier
 from benchmarks.workload import EXAMPLES_DIRECTORY, Shard, Traffic
 from riverbend.deploy.provisioning import ClusterSettings
 from riverbend.engine.synthetic import split_row_counts
-from riverbend.system.configuration import NodeConfig
 
 _HUB_VOTER_COUNT = 3
-_SWITCHES = ("compiled_scans",)
 _BURST_PRESET = {
     "rows": 1_200_000_000,
     "hospitals": 40,
@@ -81,22 +77,6 @@ def add_size_options(parser: argparse.ArgumentParser) -> None:
         help="any above 3 are learners",
     )
     parser.add_argument("--seed", type=int, default=0, help="seed of the synthetic data")
-
-
-def add_switch_options(parser: argparse.ArgumentParser) -> None:
-    """Add the options that apply_switches reads."""
-    for name in _SWITCHES:
-        parser.add_argument(
-            f"--{name.replace('_', '-')}",
-            action=argparse.BooleanOptionalAction,
-            help=f"set {name} in a new cluster",
-        )
-
-
-def apply_switches(config: NodeConfig, arguments: argparse.Namespace) -> NodeConfig:
-    """Return config with the switches that arguments sets. The others keep their defaults."""
-    values = {name: value for name in _SWITCHES if (value := getattr(arguments, name)) is not None}
-    return msgspec.structs.replace(config, **values)
 
 
 def add_data_option(parser: argparse.ArgumentParser) -> None:

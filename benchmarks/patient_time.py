@@ -1,28 +1,29 @@
-"""The CPU time that one patient adds to each statistic, as a share of the plan's patient_seconds.
+"""The CPU time of one large patient in DuckDB, as a share of the plan's duckdb_patient_seconds.
 
-Three of the four populations are built so that she alone can change the method of her block.
+She is alone in her snapshot, so that time includes the planning of all statements. In the second
+population all her rows are equal, so every pair of them matches.
 """
 
 import argparse
 import random
-import statistics
 import tempfile
 import time
-from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from benchmarks.engine import draw_parameters
 from benchmarks.options import parse_count
-from riverbend.engine.executor import prepare_statistic
-from riverbend.engine.scalars.binder import Parameters
+from riverbend.engine.reference.executor import ReferenceStatistic
 from riverbend.engine.synthetic import generate_batches
 from riverbend.model.request_file import load_request_draft
+from riverbend.model.schema import Schema
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
 from riverbend.query.plan import Plan
+from riverbend.query.render.expression_sql import Parameters
 from riverbend.storage.snapshot import Snapshot, open_snapshot
 from riverbend.storage.writer import write_snapshot
 
@@ -32,68 +33,52 @@ _REQUEST_PATTERNS = (
     "benchmarks/holdout/*/*.toml",
     "benchmarks/unseen/*/*.toml",
 )
-_REPEAT_COUNT = 30
+_REPEAT_COUNT = 2
 
 
-def _set_identifiers(table: pa.Table, patient_ids: np.ndarray, first_visit_id: int) -> pa.Table:
-    visit_ids = first_visit_id + np.arange(len(table))
-    for name, values in (("patient_id", patient_ids), ("visit_id", visit_ids)):
-        table = table.set_column(table.column_names.index(name), name, pa.array(values))
-    return table
+def write_patients(schema: Schema, directory: Path) -> dict[str, Snapshot]:
+    """Return snapshots of one patient with the most rows that schema admits, by population."""
+    row_count, snapshots = schema.get_patient_row_limit(), {}
+    table = pa.Table.from_batches(generate_batches(schema, row_count, seed=0))
+    equal_rows = table.drop_null().take(np.zeros(row_count, np.int64))
+    identifiers = {"patient_id": np.zeros(row_count, np.int64), "visit_id": np.arange(row_count)}
+    for name, rows in (("synthetic rows", table), ("equal rows", equal_rows)):
+        for column, values in identifiers.items():
+            rows = rows.set_column(rows.column_names.index(column), column, pa.array(values))
+        snapshot_id = write_snapshot(rows.to_batches(), schema, directory)
+        snapshots[name] = open_snapshot(directory / snapshot_id)
+    return snapshots
 
 
-def _generate_populations(table: pa.Table) -> Iterator[tuple[str, pa.Table]]:
-    indexes = np.arange(len(table))
-    yield "synthetic", _set_identifiers(table, table["patient_id"].to_numpy(), 0)
-    yield "one row each", _set_identifiers(table, indexes, 0)
-    complete_rows = table.drop_null()
-    repeated_rows = complete_rows.take(indexes // 4 % len(complete_rows))
-    yield "equal rows without NULL", _set_identifiers(repeated_rows, indexes // 4, 0)
-    yield "one value", _set_identifiers(table.take(indexes * 0), indexes // 4, 0)
-
-
-def _measure_added_seconds(plan: Plan, parameters: Parameters, snapshots: list[Snapshot]) -> float:
-    prepared, differences = [prepare_statistic(plan, item) for item in snapshots], []
+def measure_seconds(plan: Plan, parameters: Parameters, snapshot: Snapshot) -> float:
+    """Return the least CPU time of some scans."""
+    times = [time.process_time()]
     for _ in range(_REPEAT_COUNT):
-        times = [time.thread_time()]
-        for statistic in prepared:
-            statistic.execute(parameters)
-            times.append(time.thread_time())
-        differences.append(times[2] - 2 * times[1] + times[0])
-    return abs(statistics.median(differences))
+        ReferenceStatistic(plan, snapshot).execute(parameters)
+        times.append(time.process_time())
+    return float(np.diff(times).min())
 
 
 def main() -> None:
     """Run the benchmark."""
     parser = argparse.ArgumentParser(prog="python -m benchmarks.patient_time", description=__doc__)
-    parser.add_argument("--rows", type=parse_count, default=500_000)
     parser.add_argument("--patient-rows", type=parse_count, default=16_384)
-    arguments = parser.parse_args()
-    schema, root, cases = load_default_schema(), Path(__file__).parents[1], {}
+    schema = replace(load_default_schema(), patient_row_limit=parser.parse_args().patient_rows)
+    root, cases = Path(__file__).parents[1], {}
     for path in (path for pattern in _REQUEST_PATTERNS for path in sorted(root.glob(pattern))):
         statistic = load_request_draft(path).statistic
         parameters = draw_parameters(statistic, random.Random(0))
         cases[path] = compile_statistic(statistic, schema), parameters
-    table = pa.Table.from_batches(generate_batches(schema, arguments.rows, seed=0))
-    indexes = np.random.default_rng(0).choice(len(table), arguments.patient_rows)
-    patient = _set_identifiers(table.take(indexes), np.full(len(indexes), 2**40), 2**40)
-    for name, population in _generate_populations(table):
-        with tempfile.TemporaryDirectory() as directory:
-            snapshots = [
-                open_snapshot(Path(directory, write_snapshot(item.to_batches(), schema, directory)))
-                for item in (population, pa.concat_tables([population, patient]))
-            ]
+    with tempfile.TemporaryDirectory() as directory:
+        for name, snapshot in write_patients(schema, Path(directory)).items():
             results = [
-                (_measure_added_seconds(plan, parameters, snapshots), plan.patient_seconds, path)
+                (measure_seconds(plan, parameters, snapshot), plan.duckdb_patient_seconds, path)
                 for path, (plan, parameters) in cases.items()
             ]
-        results.sort(key=lambda item: item[0] / item[1], reverse=True)
-        print(f"{name}: the six highest shares and the median")
-        for seconds, patient_seconds, path in (*results[:6], results[len(results) // 2]):
-            share = seconds / patient_seconds
-            print(
-                f"{share:6.2f} {seconds * 1e3:6.3f} of {patient_seconds * 1e3:.3f} ms {path.stem}"
-            )
+            results.sort(key=lambda item: item[0] / item[1], reverse=True)
+            print(f"{name}: the six highest shares and the median")
+            for seconds, limit, path in (*results[:6], results[len(results) // 2]):
+                print(f"{seconds / limit:6.2f} {seconds:7.3f} of {limit:.3f} s {path.stem}")
 
 
 if __name__ == "__main__":

@@ -96,7 +96,6 @@ def provision_cluster(arguments: argparse.Namespace) -> int:
 
     def edit_config(config: NodeConfig) -> NodeConfig:
         config = enable_tracing(config) if arguments.trace else config
-        config = options.apply_switches(config, arguments)
         if not arguments.max_workers or config.group == HUB_GROUP:
             return config
         count = min(arguments.max_workers, math.ceil(row_counts[config.group] / _ROWS_PER_WORKER))
@@ -286,7 +285,6 @@ def _build_parser() -> argparse.ArgumentParser:
     commands["provision"].add_argument(
         "--trace", action="store_true", help="have the nodes record steps for benchmarks.phases"
     )
-    options.add_switch_options(commands["provision"])
     commands["provision"].add_argument("--first-port", type=int, default=7400, help="of each host")
     commands["provision"].add_argument(
         "--max-workers",

@@ -130,13 +130,6 @@ def test_shared_hosts_get_workers_by_row_count(tmp_path):
     assert sorted(counts) == [0, 0, 0, 7, 7, 7, 8, 8, 8]
 
 
-def test_provision_sets_the_given_switches(tmp_path):
-    options = "--rows 100 --hospitals 1 --researchers 1 --hosts a b c d"
-    assert steps.main(f"provision {tmp_path} {options} --no-compiled-scans".split()) == 0
-    config = LocalCluster(tmp_path).load_node_config("hospital-01-1")
-    assert not config.compiled_scans
-
-
 def test_comparison_script_replaces_examples_and_adds_frequent_patients(tmp_path):
     root = Path(__file__).parents[2]
     for name in ("src", "examples"):

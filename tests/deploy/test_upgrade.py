@@ -11,7 +11,7 @@ from tests.deploy.machines import DOCS_DIRECTORY
 from tests.deploy.network import OPERATOR, Network, deploy_network
 
 NEW_VERSION = "99.0.0"
-RELEASE_FILES = ("README.md", "pyproject.toml", "requirements.lock", "setup.py")
+RELEASE_FILES = ("README.md", "pyproject.toml", "requirements.lock")
 
 
 class InstallingNetwork(Network):
@@ -31,7 +31,7 @@ class InstallingNetwork(Network):
 
 def create_clone(directory, version):
     root = DOCS_DIRECTORY.parent
-    ignore = shutil.ignore_patterns("__pycache__", "*.so", "*.egg-info")
+    ignore = shutil.ignore_patterns("__pycache__", "*.egg-info")
     shutil.copytree(root / "src", directory / "src", ignore=ignore)
     for name in RELEASE_FILES:
         shutil.copy(root / name, directory)

@@ -8,7 +8,6 @@ fourth seed has three tables.
 """
 
 import collections
-import contextlib
 import functools
 import itertools
 import random
@@ -21,12 +20,9 @@ from unittest import mock
 
 import numpy as np
 
-from riverbend.engine import _kernels as kernels
 from riverbend.engine import executor
-from riverbend.engine.operators import ranges
-from riverbend.engine.operators.aggregation import Aggregation
+from riverbend.engine.compiled.toolchain import list_instruction_sets
 from riverbend.engine.reference import executor as reference
-from riverbend.engine.scalars.operands import Operand, Predicate
 from riverbend.storage.format import get_bit_width
 from tests.engine.neighbour_statistics import (
     RARE_CODES,
@@ -57,8 +53,8 @@ class Neighbours(NamedTuple):
 class Observation(NamedTuple):
     values: np.ndarray
     uses_duckdb: bool
-    # The functions that the plan was bound to.
-    shape: list
+    # The IR of the plan.
+    shape: str | None
 
 
 class LeakError(AssertionError):
@@ -145,39 +141,16 @@ def write_neighbours(seed, directory):
 
 
 def observe_run(plan, parameters, snapshot):
-    shape, duckdb_calls = [], []
-
-    def record_calls(owner, name, calls):
-        method = getattr(owner, name)
-
-        def record_call(*arguments):
-            calls.append(getattr(arguments[-1], "__qualname__", None))
-            return method(*arguments)
-
-        return mock.patch.object(owner, name, record_call)
-
-    def add_unrecorded_block(aggregation, block, add_block=Aggregation.add_block):
-        # The number of blocks grows with the rows.
-        length = len(shape)
-        try:
-            add_block(aggregation, block)
-        finally:
-            del shape[length:]
-
-    with (
-        mock.patch.object(Aggregation, "add_block", add_unrecorded_block),
-        record_calls(reference.ReferenceStatistic, "__init__", duckdb_calls),
-        record_calls(Operand, "__init__", shape),
-        record_calls(Predicate, "__init__", shape),
-    ):
+    with mock.patch.object(executor, "_compile_once", wraps=executor._compile_once) as compiler:
         values = executor.prepare_statistic(plan, snapshot).execute(parameters)
-    return Observation(values, bool(duckdb_calls), shape)
+    source = compiler.call_args.args[0] if compiler.called else None
+    return Observation(values, source is None, source)
 
 
 def describe_layout(snapshot):
-    """Return the choices of the snapshot's writer, which no statistic or parameter can steer."""
+    """Return the thresholds that the IR may depend on. No statistic or parameter can steer them."""
     return [
-        (item.plane_count, get_bit_width(item.value_count))
+        (item.plane_count, get_bit_width(item.value_count), max(item.value_count.bit_length(), 11))
         for table in snapshot.schema.list_tables()
         for item in snapshot.get_table(table.table).columns.values()
     ]
@@ -194,8 +167,7 @@ def check_neighbours(observe_snapshot, neighbours):
     require_equal("additivity", smaller.values + patient.values, larger.values)
     require_equal("executor", [smaller.uses_duckdb, patient.uses_duckdb], [larger.uses_duckdb] * 2)
     if describe_layout(neighbours.smaller) == describe_layout(neighbours.larger):
-        first, second = (collections.Counter(item.shape) for item in (smaller, larger))
-        require_equal("shape", first - second, second - first)
+        require_equal("shape", smaller.shape == larger.shape, True)
     return patient.values
 
 
@@ -205,16 +177,11 @@ def check_variants(plan, batch, neighbours, seed):
     snapshots = [*neighbours.parts, neighbours.patient]
     parts = (executor.prepare_statistic(plan, item).execute(batch[0]) for item in snapshots)
     require_equal("reference", sum(parts), expected)
-    # Repeatable noise needs the same values from any batch, parts, blocks and instruction set.
-    names, part_count = kernels.list_instruction_sets(), 1 + seed % 4
-    with contextlib.ExitStack() as stack:
-        stack.callback(kernels.select_instruction_set, names[0])
-        kernels.select_instruction_set(names[seed % len(names)])
-        if neighbours.larger.row_count < MAX_PAIRED_ROW_COUNT:
-            stack.enter_context(mock.patch.object(ranges, "MAX_LISTED_PAIRS", 500))
-        prepared = executor.prepare_statistic(plan, neighbours.larger)
-        parts = (prepared.execute_batch(batch[::-1], i, part_count)[1] for i in range(part_count))
-        require_equal("repeatability", sum(parts), expected)
+    # Repeatable noise needs the same values from any batch, parts and instruction set.
+    names, part_count = list_instruction_sets(), 1 + seed % 4
+    prepared = executor.prepare_statistic(plan, neighbours.larger, names[seed % len(names)])
+    parts = (prepared.execute_batch(batch[::-1], i, part_count)[1] for i in range(part_count))
+    require_equal("repeatability", sum(parts), expected)
 
 
 def check_seed(seed, directory, statistic_count=STATISTIC_COUNT):

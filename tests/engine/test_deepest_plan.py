@@ -30,12 +30,11 @@ def create_sql(step, step_count):
     return create_chain(step, step_count).replace("ORDER BY x", "ORDER BY x, age")
 
 
-def test_the_kernels_execute_a_chain_at_the_depth_limit(tmp_path):
+def test_the_engine_executes_a_chain_at_the_depth_limit(tmp_path):
     step, snapshot = "x" + " % 991" * 10, write_rows(generate_rows(1), tmp_path)
     with pytest.raises(InvalidRequestError, match="over the limit of 600"):
         compile_sql(create_sql(step, 60))
     plan = compile_sql(create_sql(step, 59))
     command = [sys.executable, "-c", EXECUTE_PLAN, snapshot.directory]
     output = subprocess.check_output(command, input=encode(plan))
-    assert not plan.duckdb_reason
     assert int(output) == count_with_duckdb(create_sql("x % 991", 1), snapshot)

@@ -1,24 +1,23 @@
 """The engine equals DuckDB bit for bit. --engine-seeds N runs a longer campaign."""
 
 import contextlib
-import gc
 import subprocess
 import sys
-from unittest.mock import Mock
+import zlib
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
-from riverbend.engine import _kernels as kernels
 from riverbend.engine import executor
-from riverbend.engine.operators import blocks, ranges
-from riverbend.engine.operators.aggregation import Aggregation
+from riverbend.engine.compiled.toolchain import list_instruction_sets
+from riverbend.engine.prediction import predict_execution
 from riverbend.engine.reference import executor as reference
 from riverbend.model.schema import load_schema
 from riverbend.query.compiler import compile_statistic
+from riverbend.storage.tiles.tile_set import LIGHT_ROW_LIMIT
 from riverbend.system.errors import InvalidRequestError
 from tests.engine.cases import REQUEST_PATHS, ROOT, load_case, write_synthetic_rows
+from tests.engine.compiled.harness import omit_heavy_kernels
 from tests.engine.earlier_forms import write_earlier_forms
 from tests.query.generator import QueryGenerator, generate_case, generate_rows, write_rows
 from tests.query.harness import compile_sql, make_statistic
@@ -41,17 +40,21 @@ def synthetic_snapshot(request, tmp_path_factory):
         )
 
 
+def prepare_quickly(plan, snapshot, instruction_set=None):
+    """Like prepare_statistic, without the kernels for heavy patients if snapshot has none."""
+    is_light = snapshot.manifest.max_patient_row_count <= LIGHT_ROW_LIMIT
+    with omit_heavy_kernels() if is_light else contextlib.nullcontext():
+        return executor.prepare_statistic(plan, snapshot, instruction_set)
+
+
 def assert_same_values(plan, snapshot, parameters, context=""):
-    """Compare in each instruction set, and with a different number of parts in each."""
+    """Compare in the instruction set and with the number of parts that the plan selects."""
     expected = reference.prepare_statistic(plan, snapshot).execute(parameters)
-    prepared, names = executor.prepare_statistic(plan, snapshot), kernels.list_instruction_sets()
-    try:
-        for part_count, name in enumerate(names, 1):
-            kernels.select_instruction_set(name)
-            parts = [prepared.execute(parameters, index, part_count) for index in range(part_count)]
-            np.testing.assert_array_equal(sum(parts), expected, f"{name}: {context}")
-    finally:
-        kernels.select_instruction_set(names[0])
+    number, names = zlib.crc32(repr(plan.aggregations).encode()), list_instruction_sets()
+    name, part_count = names[number % len(names)], 1 + number // len(names) % 3
+    prepared = prepare_quickly(plan, snapshot, name)
+    parts = [prepared.execute_batch([parameters], i, part_count)[0] for i in range(part_count)]
+    np.testing.assert_array_equal(sum(parts), expected, f"{name}: {context}")
     return expected
 
 
@@ -60,33 +63,26 @@ def assert_same_batch_values(plan, snapshot, parameters, seed):
     drawn = QueryGenerator(f"batch {seed}", False).generate_parameters()
     batch = [parameters, {name: drawn[name] for name in parameters}, parameters]
     batch += [parameters | {name: drawn[name]} for name in parameters]
-    prepared = executor.prepare_statistic(plan, snapshot)
+    if not parameters:
+        return
+    prepared = prepare_quickly(plan, snapshot)
     expected = [prepared.execute(item) for item in batch]
     np.testing.assert_array_equal(prepared.execute_batch(batch), expected, f"seed {seed}")
 
 
-def test_generated_statistics(first_seed, tmp_path, monkeypatch):
+def test_generated_statistics(first_seed, tmp_path):
     shape = first_seed // SEEDS_PER_DATASET % 4
     rows = generate_rows(first_seed, patient_count=500 if shape == 3 else 30)
     if shape == 1:
         # Identifiers that increase with the date, as most hospitals' do, take other paths.
         rows.sort(key=lambda row: row["admit_date"])
         rows = [{**row, "visit_id": index} for index, row in enumerate(rows)]
-    if first_seed // SEEDS_PER_DATASET % 3:
-        # These data are too small for any selection of patients to count as sparse.
-        monkeypatch.setattr(blocks, "MIN_ROWS_PER_RANGE", 1)
-        monkeypatch.setattr(blocks, "MAX_RANGE_SHARE", 1)
-    if shape == 2:
-        monkeypatch.setattr(executor, "TARGET_BLOCK_BYTES", 20_000)
-        monkeypatch.setattr(ranges, "MAX_LISTED_PAIRS", 500)
     has_earlier_forms = first_seed // SEEDS_PER_DATASET // 4 % 2
     with write_earlier_forms() if has_earlier_forms else contextlib.nullcontext():
         snapshot = write_rows(rows, tmp_path, segment_row_count=150 if shape == 0 else 10**6)
     nonzero_count = 0
     for seed in range(first_seed, first_seed + SEEDS_PER_DATASET):
         statistic, plan, parameters = generate_case(seed)
-        # The kernels can execute any plan on small patients.
-        plan = replace(plan, duckdb_reason=None)
         values = assert_same_values(plan, snapshot, parameters, f"seed {seed}:\n{statistic.sql}")
         assert_same_batch_values(plan, snapshot, parameters, seed)
         nonzero_count += values.any()
@@ -94,37 +90,14 @@ def test_generated_statistics(first_seed, tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("path", REQUEST_PATHS, ids=lambda path: path.stem)
-def test_request_file(path, synthetic_snapshot, monkeypatch):
-    plan, parameters = load_case(path)
-    assert plan.duckdb_reason is None
-    expected = assert_same_values(plan, synthetic_snapshot, parameters)
-    # Small blocks start inside the segments, and either way of reading few patients has to work.
-    monkeypatch.setattr(executor, "TARGET_BLOCK_BYTES", 20_000)
-    monkeypatch.setattr(executor, "FIRST_BLOCK_ROW_COUNT", 300)
-    for min_row_count in (1, 10**9):
-        monkeypatch.setattr(blocks, "MIN_ROWS_PER_RANGE", min_row_count)
-        prepared = executor.prepare_statistic(plan, synthetic_snapshot)
-        np.testing.assert_array_equal(prepared.execute(parameters), expected)
-
-
-def test_kept_tables_do_not_depend_on_earlier_parameters(synthetic_snapshot):
-    for path in REQUEST_PATHS:
-        plan, _ = load_case(path)
-        prepared = executor.prepare_statistic(plan, synthetic_snapshot)
-        for seed in range(3):
-            _, parameters = load_case(path, seed)
-            expected = executor.prepare_statistic(plan, synthetic_snapshot).execute(parameters)
-            np.testing.assert_array_equal(prepared.execute(parameters), expected, path.stem)
-
-
-def test_each_run_of_a_batch_has_the_values_that_it_has_alone(synthetic_snapshot, monkeypatch):
-    monkeypatch.setattr(executor, "TARGET_BLOCK_BYTES", 200_000)
-    for path in REQUEST_PATHS:
-        prepared = executor.prepare_statistic(load_case(path)[0], synthetic_snapshot)
-        batch = [load_case(path, seed)[1] for seed in (0, 1, 2, 1)]
-        expected = [prepared.execute(parameters) for parameters in batch]
-        parts = [prepared.execute_batch(batch, index, 2) for index in range(2)]
-        np.testing.assert_array_equal(np.sum(parts, 0), expected, path.stem)
+def test_a_run_has_its_values_in_any_batch_and_after_any_run(path, synthetic_snapshot):
+    plan, batch = load_case(path)[0], [load_case(path, seed)[1] for seed in (0, 1, 2, 1)]
+    assert predict_execution(plan, synthetic_snapshot.schema).duckdb_reason is None
+    expected = reference.prepare_statistic(plan, synthetic_snapshot).execute_batch(batch[:3])
+    prepared = executor.prepare_statistic(plan, synthetic_snapshot)
+    np.testing.assert_array_equal(list(map(prepared.execute, batch[:3])), expected)
+    parts = [prepared.execute_batch(batch, index, 2) for index in range(2)]
+    np.testing.assert_array_equal(np.sum(parts, 0), [*expected, expected[1]])
 
 
 @pytest.mark.parametrize("static_condition", ["true", "sex = 'F'"])
@@ -146,42 +119,9 @@ def test_a_batch_shares_entries_that_are_not_in_row_order(
     np.testing.assert_array_equal(values, expected)
 
 
-def test_a_batch_tests_a_predicate_without_parameters_once_per_block(
-    synthetic_snapshot, monkeypatch
-):
-    plan = compile_sql(
-        "SELECT count(*) FROM visits WHERE sex <> 'M' AND age >= $min_age",
-        parameters={"min_age": {"type": "int", "min": 0, "max": 110}},
-    )
-    prepared, calls = executor.prepare_statistic(plan, synthetic_snapshot), []
-    match_planes = kernels.match_planes
-    monkeypatch.setattr(
-        kernels, "match_planes", lambda *items: calls.append(1) or match_planes(*items)
-    )
-    # Nothing outlives a block, so a second batch makes the same calls.
-    for batch_count in (1, 2):
-        values = prepared.execute_batch([{"min_age": age} for age in (20, 40, 60)])
-        assert values[0][0] > values[1][0] > values[2][0] > 0
-        assert len(calls) == batch_count * len(synthetic_snapshot.segments)
-
-
-def test_a_batch_leaves_no_block_to_the_garbage_collector(synthetic_snapshot):
-    gc.collect()
-    gc.disable()
-    try:
-        for name in ("monthly_respiratory_trend", "blood_pressure_by_age", "count_code_list"):
-            (path,) = (item for item in REQUEST_PATHS if item.stem == name)
-            prepared = executor.prepare_statistic(load_case(path)[0], synthetic_snapshot)
-            prepared.execute_batch([load_case(path, seed)[1] for seed in range(3)])
-        assert not any(isinstance(item, blocks.Block) for item in gc.get_objects())
-    finally:
-        gc.enable()
-
-
 @pytest.mark.parametrize(
     "sql",
     [
-        # More keys, values and conditions than one call of accumulate_cells takes.
         """SELECT year(admit_date), age // 40 AS band, length_of_stay % 3 AS stay,
           systolic_bp % 3 AS pressure, total_cost::BIGINT % 3 AS remainder,
           sex, count(*) FROM visits GROUP BY ALL""",
@@ -214,7 +154,6 @@ def test_every_documented_construct(tmp_path):
             plan = compile_sql(sql, 3)
         except InvalidRequestError:
             continue
-        assert plan.duckdb_reason is None, sql
         assert_same_values(plan, snapshot, {}, sql)
         compared_count += 1
     assert compared_count >= 150
@@ -308,55 +247,16 @@ def test_an_empty_snapshot_gives_zeros(tmp_path):
     assert values.tolist() == [0] * plan.release.value_count
 
 
-def test_duckdb_executes_a_wide_plan_on_any_data(tmp_path, monkeypatch):
-    plan = compile_sql("""SELECT count(*) FROM visits a JOIN visits b USING (patient_id)
-        WHERE (a.total_cost + b.total_cost)::VARCHAR || a.diagnosis_code LIKE '%7E%'""")
-    assert "GiB for one patient" in plan.duckdb_reason
-    snapshot = write_rows(generate_rows(0), tmp_path)
-    expected = executor.prepare_statistic(replace(plan, duckdb_reason=None), snapshot).execute({})
-    monkeypatch.delattr(Aggregation, "add_block")
-    prepared = executor.prepare_statistic(plan, snapshot)
-    parts = [prepared.execute_batch([{}, {}], index, 4) for index in range(4)]
-    np.testing.assert_array_equal(np.sum(parts, 0), [expected, expected])
-    assert expected[0] > 0
-
-
-def test_an_error_selects_no_other_executor(synthetic_snapshot, monkeypatch):
-    monkeypatch.setattr(Aggregation, "add_block", Mock(side_effect=RuntimeError("kernel")))
-    prepared = executor.prepare_statistic(
-        compile_sql("SELECT count(*) FROM visits"), synthetic_snapshot
-    )
-    with pytest.raises(RuntimeError, match="kernel"):
-        prepared.execute({})
-
-
-def test_a_block_with_too_many_pairs_is_split_down_to_one_patient(tmp_path, monkeypatch):
+def test_a_patient_with_many_pairs_keeps_max_rows(tmp_path):
     row = generate_rows(0)[0]
     rows = [{**row, "patient_id": min(index, 1), "age": index} for index in range(100)]
     plan = compile_sql(
         "SELECT count(*) FROM visits a JOIN visits b USING (patient_id) WHERE a.age <> b.age"
     )
-    monkeypatch.setattr(ranges, "MAX_LISTED_PAIRS", 1000)
     assert assert_same_values(plan, write_rows(rows, tmp_path), {})[0] == 50
 
 
 def test_the_executor_imports_no_heavy_library():
-    names = "{'duckdb', 'pyarrow', 'sqlglot'}"
+    names = "{'duckdb', 'pyarrow'}"
     code = f"import sys, riverbend.engine.executor; print(*{names} & set(sys.modules))"
     assert subprocess.check_output([sys.executable, "-c", code], cwd=ROOT, text=True).split() == []
-
-
-def test_numpy_arrays_count_towards_the_size_of_a_block(synthetic_snapshot, monkeypatch):
-    plan = compile_sql("SELECT count(*) FROM visits WHERE total_cost % age % systolic_bp % 7 > 2")
-    monkeypatch.setattr(executor, "TARGET_BLOCK_BYTES", 100_000)
-    monkeypatch.setattr(executor, "FIRST_BLOCK_ROW_COUNT", 1000)
-    lengths, add_block = [], Aggregation.add_block
-
-    def record_block(aggregation, block):
-        lengths.append(block.length)
-        add_block(aggregation, block)
-
-    monkeypatch.setattr(Aggregation, "add_block", record_block)
-    assert assert_same_values(plan, synthetic_snapshot, {})[0] > 0
-    # Each row has at least 32 bytes. A block may be half as large again, to even out a range.
-    assert max(lengths) <= 1.5 * 100_000 / 32

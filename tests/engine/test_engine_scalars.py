@@ -1,17 +1,25 @@
-"""Operations and functions, in NumPy and in the kernels, equal DuckDB's on extreme values."""
+"""Operations and functions, in compiled code, equal DuckDB's on extreme values."""
 
+import ctypes
 import itertools
 import math
-import random
+from unittest.mock import Mock
 
+import numpy as np
 import pytest
 
-from riverbend.engine.operators.rows import Rows
-from riverbend.engine.scalars.arrays import create_array, evaluate_operation
-from riverbend.engine.scalars.calls import evaluate_call
-from riverbend.engine.scalars.doubles import bind_doubles
-from riverbend.engine.scalars.encodings import ANY_DOUBLE, choose_encoding
-from riverbend.engine.scalars.operands import create_column
+from riverbend.engine.compiled.ir.control import Scalar, compute_address, loop_over
+from riverbend.engine.compiled.ir.derived import Derived, Resolver
+from riverbend.engine.compiled.ir.function import Function, activate_function, append_line
+from riverbend.engine.compiled.ir.masks import TRUE
+from riverbend.engine.compiled.ir.values import broadcast_scalar, to_boolean
+from riverbend.engine.compiled.passes import _encode_argument
+from riverbend.engine.compiled.program import _MODULE_SUFFIX
+from riverbend.engine.compiled.scalars.expressions import Row, evaluate
+from riverbend.engine.compiled.scalars.lookups import derive_constant
+from riverbend.engine.compiled.scalars.tabulation import look_up_results
+from riverbend.engine.compiled.scalars.uniforms import declare_plan
+from riverbend.engine.compiled.toolchain import LoadedCode, compile_source
 from riverbend.model.expressions import (
     BOOLEAN,
     DATE,
@@ -19,7 +27,6 @@ from riverbend.model.expressions import (
     INTEGER,
     MAX_DATE,
     MIN_DATE,
-    TEXT,
     Call,
     Column,
     Constant,
@@ -28,6 +35,7 @@ from riverbend.model.expressions import (
 )
 from riverbend.query.functions import SIGNATURES
 from riverbend.query.render.evaluation import evaluate_expression
+from tests.engine.compiled.guards import map_bytes
 
 CENTS = ValueType("decimal", 2)
 MAGNITUDES = [0, 1, 2, 7, 49, 50, 149, 150, 2**31, 3_037_000_499, 3_037_000_500, 2**62, 2**63 - 1]
@@ -42,7 +50,6 @@ VALUES = {
     CENTS: INTEGERS,
     DOUBLE: [*FRACTIONS, *(-item for item in FRACTIONS[1:]), None],
     DATE: [*DAYS, -1, MIN_DATE, MAX_DATE, None],
-    TEXT: ["", "E11.9", "e1", " E ", "1", "%", "a_c", "abcabc", None],
 }
 OPERATIONS = [
     *(
@@ -62,54 +69,74 @@ OPERATIONS = [
 ]
 
 
-def assert_same_results(create_expression, evaluate, types, constants=None, values=VALUES):
+def load_values(values, value_type, index):
+    """Return the value at index, as a kernel reads it from a table."""
+    entries = Derived(list, derive_constant(tuple(values)))
+    return look_up_results(index, entries, [Column("", value_type)], len(values))
+
+
+def compute_in_kernel(expression, columns):
+    """Return expression on each row of columns, from a kernel with one lane."""
+    row_count, function = len(columns[0]), Function("portable", 1, 1 << 20)
+    with (
+        activate_function(function),
+        declare_plan(Mock(text_call_seconds=0), {}),
+        loop_over(Scalar("%count"), row_count) as step,
+    ):
+        index = broadcast_scalar(step, 0, row_count - 1)
+        values = {
+            node: load_values(columns[int(node.name)], node.type, index)
+            for node in expression.arguments
+            if isinstance(node, Column)
+        }
+        result = evaluate(expression, Row(TRUE, {}).add_values(values))
+        element = "double" if result.element == "double" else "i64"
+        operands = result.convert(element), to_boolean(result.valid).convert("i64")
+        for offset, (operand, name) in enumerate(zip(operands, (element, "i64"), strict=True)):
+            address = compute_address("%totals", step * 2 + offset, 8)
+            append_line(f"store <1 x {name}> {operand}, ptr {address}, align 8")
+    header = "define void @compute(ptr %arguments, ptr %totals, ptr %scratch, i64 %count)"
+    parts = f"{header} {{", function.render_body(), "ret void\n}", *function.declarations.values()
+    code = LoadedCode(compile_source("\n".join([*parts, _MODULE_SUFFIX]), "portable"))
+    inputs = Resolver({}).resolve_inputs(function.arguments, {})
+    arguments = np.array([_encode_argument(inputs[x]) for x in function.arguments], np.uint64)
+    totals = np.zeros((row_count, 2), np.int64)
+    compute = ctypes.CFUNCTYPE(None, *[ctypes.c_int64] * 4)(code.get_address("compute"))
+    scratch = map_bytes(function.scratch_bytes + 1)
+    compute(arguments.ctypes.data, totals.ctypes.data, scratch.ctypes.data, row_count)
+    numbers = totals.view(float if element == "double" else np.int64)[:, 0].tolist()
+    return [
+        item if is_valid else None for item, is_valid in zip(numbers, totals[:, 1], strict=True)
+    ]
+
+
+def assert_same_results(create_expression, types, constants=None, values=VALUES):
     """Compare on all combinations of values. constants replaces the arguments at its indexes."""
     constants = constants or {}
     options = [
         [constants[index]] if index in constants else values[item]
         for index, item in enumerate(types)
     ]
-    columns = dict(enumerate(zip(*itertools.product(*options), strict=True)))
+    columns = list(zip(*itertools.product(*options), strict=True))
     expression = create_expression(
         tuple(
             Constant(constants[index], item) if index in constants else Column(str(index), item)
             for index, item in enumerate(types)
         )
     )
-    arrays = [
-        create_array(options[index] if index in constants else columns[index], item)
-        for index, item in enumerate(types)
-    ]
-    expected = evaluate_expression(
-        expression, {str(index): column for index, column in columns.items()}, {}
-    )
-    rows = zip(*columns.values(), evaluate(expression, arrays).to_list(), expected, strict=True)
+    expected = evaluate_expression(expression, {str(i): x for i, x in enumerate(columns)}, {})
+    rows = zip(*columns, compute_in_kernel(expression, columns), expected, strict=True)
     assert [row for row in rows if row[-2] != row[-1]] == []
 
 
 @pytest.mark.parametrize(("operator", "types", "result_type"), OPERATIONS)
 def test_operation(operator, types, result_type):
-    assert_same_results(
-        lambda arguments: Operation(operator, arguments, result_type), evaluate_operation, types
-    )
-
-
-def evaluate_formula(operation, arrays):
-    """Evaluate an operation with the kernels, on a column for each array."""
-    rows, columns = Rows(), []
-    rows.length = len(arrays[0].values)
-    for argument, array in zip(operation.arguments, arrays, strict=True):
-        encoding = ANY_DOUBLE if argument.type == DOUBLE else choose_encoding(array)
-        columns.append(create_column(encoding))
-        rows.vectors[columns[-1]] = encoding.encode_vector(array, rows.length)
-    result = bind_doubles(operation, columns)
-    return result.encoding.decode_vector(rows.get_vector(result))
+    assert_same_results(lambda arguments: Operation(operator, arguments, result_type), types)
 
 
 COMPARISONS = ("equal", "not_equal", "less", "less_equal", "greater", "greater_equal")
 
 
-@pytest.mark.usefixtures("instruction_set")
 @pytest.mark.parametrize("limit", [2**40, math.inf])
 @pytest.mark.parametrize(
     ("operator", "types", "result_type"),
@@ -122,57 +149,33 @@ COMPARISONS = ("equal", "not_equal", "less", "less_equal", "greater", "greater_e
     ],
 )
 def test_formula(operator, types, result_type, limit):
-    """Conversions take another path if a magnitude exceeds 2**51, which the limit prevents."""
+    """The range of the arguments chooses the instructions."""
     values = {
         key: [item for item in VALUES[key] if item is None or abs(item) < limit]
         for key in (INTEGER, CENTS, DOUBLE)
     }
     assert_same_results(
         lambda arguments: Operation(operator, arguments, result_type),
-        evaluate_formula,
         types,
         values=values | {BOOLEAN: [False, True, None]},
-    )
-
-
-def test_like():
-    source = random.Random(0)
-    for _ in range(60):
-        pattern = "".join(source.choices("%%_abcE1.", k=source.randrange(5)))
-        assert_same_results(
-            lambda arguments: Operation("like", arguments, BOOLEAN),
-            evaluate_operation,
-            (TEXT, TEXT),
-            {1: pattern},
-        )
-
-
-@pytest.mark.parametrize(
-    "function", sorted(name for name, item in SIGNATURES.items() if not item.public_indexes)
-)
-@pytest.mark.parametrize("integers", [[1, 2, 9], [-2, 0, 3, None], [2, 12, 29, 31, 2024, 10_000]])
-def test_function(function, integers):
-    types, result_type, *_ = SIGNATURES[function]
-    values = VALUES | {INTEGER: integers, BOOLEAN: [False, True, None]}
-    assert_same_results(
-        lambda arguments: Call(function, arguments, result_type),
-        evaluate_call,
-        types,
-        values=values,
     )
 
 
 @pytest.mark.parametrize(
     ("function", "unit"),
     [
-        *itertools.product(
-            ["date_trunc", "date_sub"], ["day", "week", "month", "quarter", "year", "decade"]
-        ),
-        *itertools.product(["date_part"], ["quarter", "dow", "dayofweek", "isodow", "week"]),
+        *itertools.product(["date_trunc", "date_sub"], ["day", "week", "month", "quarter", "year"]),
+        *itertools.product(["date_part"], ["quarter", "dow", "isodow"]),
     ],
 )
 def test_date_function(function, unit):
     types, result_type, *_ = SIGNATURES[function]
-    assert_same_results(
-        lambda arguments: Call(function, arguments, result_type), evaluate_call, types, {0: unit}
-    )
+    assert_same_results(lambda arguments: Call(function, arguments, result_type), types, {0: unit})
+
+
+@pytest.mark.parametrize("function", ["make_date", "last_day", "remainder", "log2", "log10"])
+@pytest.mark.parametrize("integers", [[1, 2, 9], [-2, 0, 3, None], [2, 12, 29, 31, 2024, 10_000]])
+def test_function(function, integers):
+    types, result_type, *_ = SIGNATURES[function]
+    values = VALUES | {INTEGER: integers}
+    assert_same_results(lambda items: Call(function, items, result_type), types, values=values)

@@ -4,11 +4,8 @@ from unittest.mock import Mock
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
-from riverbend.engine import recovery
 from riverbend.engine.executor import prepare_statistic
-from riverbend.engine.operators.aggregation import Aggregation
 from riverbend.engine.recovery import execute_with_recovery
 from riverbend.engine.reference.executor import ReferenceStatistic
 from riverbend.query import limits
@@ -18,7 +15,7 @@ from tests.engine.test_engine_differential import assert_same_values
 from tests.query.generator import generate_rows, write_rows
 from tests.query.harness import compile_sql
 
-BATCH = [{"age": 0}, {"age": 40}]
+PARAMETERS = {"age": 0}
 FAILING_PATIENTS = (3, 4, 17, 38)
 
 
@@ -33,91 +30,51 @@ def statistic(snapshot):
     sql = """SELECT a.sex, sum(b.age) FROM visits a JOIN visits b USING (patient_id)
         WHERE a.age >= $age GROUP BY 1"""
     plan = compile_sql(sql, 5, parameters={"age": {"type": "int", "min": 0, "max": 110}})
-    return prepare_statistic(plan, snapshot)
+    return ReferenceStatistic(plan, snapshot)
 
 
-def inject_kernel_error(monkeypatch, snapshot, error):
-    """Raise error for a block with one of FAILING_PATIENTS, after it has been added."""
-    add_block = Aggregation.add_block
-    segments = prepare_statistic(
-        compile_sql("SELECT count(*) FROM visits"), snapshot
-    )._storage.segments
+def inject_error(monkeypatch, error):
+    """Have DuckDB raise error for each statement with one of FAILING_PATIENTS."""
 
-    def add_failing_block(aggregation, block):
-        add_block(aggregation, block)
-        earlier_segments = segments[: segments.index(block.segment)]
-        first = block.first_patient + sum(item.patient_count for item in earlier_segments)
-        if any(first <= index < first + block.patient_count for index in FAILING_PATIENTS):
+    def execute_or_raise(self, parameters, patients, execute=ReferenceStatistic.execute_patients):
+        if set(patients) & set(FAILING_PATIENTS):
             raise error
+        return execute(self, parameters, patients)
 
-    monkeypatch.setattr(Aggregation, "add_block", add_failing_block)
-
-
-def record_duckdb_patients(monkeypatch, failing_patient=None):
-    execute_patients, indexes = ReferenceStatistic.execute_patients, set()
-
-    def execute_recorded_patients(self, parameters, patients):
-        indexes.update(patients)
-        if failing_patient in patients:
-            raise ValueError
-        return execute_patients(self, parameters, patients)
-
-    monkeypatch.setattr(ReferenceStatistic, "execute_patients", execute_recorded_patients)
-    return indexes
+    monkeypatch.setattr(ReferenceStatistic, "execute_patients", execute_or_raise)
 
 
 @pytest.mark.parametrize("part_count", [1, 3])
-def test_duckdb_computes_only_the_patients_who_raise(part_count, statistic, monkeypatch, caplog):
-    expected = [[*values, 0] for values in statistic.execute_batch(BATCH)]
-    inject_kernel_error(monkeypatch, statistic.snapshot, RecursionError("a private value"))
-    indexes = record_duckdb_patients(monkeypatch)
-    parts = [execute_with_recovery(statistic, BATCH, i, part_count) for i in range(part_count)]
-    np.testing.assert_array_equal(np.sum(parts, 0), expected)
-    assert indexes == set(FAILING_PATIENTS)
-    assert {record.error_type for record in caplog.records} == {"RecursionError"}
-    assert "private" not in caplog.text
-
-
-def test_duckdb_recovers_within_the_memory_of_the_worker(statistic, monkeypatch):
-    monkeypatch.setattr(recovery, "ReferenceStatistic", spy := Mock(wraps=ReferenceStatistic))
-    inject_kernel_error(monkeypatch, statistic.snapshot, ValueError())
-    execute_with_recovery(prepare_statistic(statistic.plan, statistic.snapshot, 2**30), BATCH)
-    assert spy.call_args.args[2:] == (1 / 8,)
-
-
-def test_duckdb_computes_all_patients_if_binding_raises(statistic, monkeypatch):
-    expected = [[*values, 0] for values in statistic.execute_batch(BATCH)]
-    monkeypatch.setattr(Aggregation, "__init__", Mock(side_effect=ValueError))
-    np.testing.assert_array_equal(execute_with_recovery(statistic, BATCH), expected)
-
-
-def test_a_patient_who_raises_in_both_executors_is_counted_as_left_out(statistic, monkeypatch):
+def test_only_the_patients_who_raise_are_left_out(part_count, statistic, monkeypatch, caplog):
     assert statistic.plan.release.cutoff_components[-1].cutoff_cause == "join"
-    expected = statistic.execute(BATCH[0]) - statistic.execute_kernels(BATCH[:1], range(17, 18))[0]
-    expected[-1] += 1
-    inject_kernel_error(monkeypatch, statistic.snapshot, ValueError())
-    record_duckdb_patients(monkeypatch, failing_patient=17)
-    np.testing.assert_array_equal(execute_with_recovery(statistic, BATCH[:1]), [[*expected, 1]])
+    expected = statistic.execute(PARAMETERS)
+    expected -= statistic.execute_patients(PARAMETERS, FAILING_PATIENTS)
+    expected[-1] += len(FAILING_PATIENTS)
+    inject_error(monkeypatch, RecursionError("a private value"))
+    parts = [execute_with_recovery(statistic, PARAMETERS, i, part_count) for i in range(part_count)]
+    np.testing.assert_array_equal(np.sum(parts, 0), [*expected, len(FAILING_PATIENTS)])
+    assert caplog.records[0].error_type == "RecursionError"
+    assert "private" not in caplog.text
 
 
 @pytest.mark.parametrize("error", [SnapshotError("damaged"), OSError(), MemoryError()])
 def test_an_error_of_the_machine_is_raised(error, statistic, monkeypatch):
-    inject_kernel_error(monkeypatch, statistic.snapshot, error)
+    inject_error(monkeypatch, error)
     with pytest.raises(type(error)):
-        execute_with_recovery(statistic, BATCH)
+        execute_with_recovery(statistic, PARAMETERS)
 
 
 def test_an_interrupt_ends_the_recovery(statistic, monkeypatch):
-    inject_kernel_error(monkeypatch, statistic.snapshot, RuntimeError("Query interrupted"))
+    inject_error(monkeypatch, RuntimeError("Query interrupted"))
+    check_interrupt = Mock(side_effect=[None, None, TimeoutError])
     with pytest.raises(TimeoutError):
-        execute_with_recovery(statistic, BATCH, 0, 1, Mock(side_effect=[None, None, TimeoutError]))
+        execute_with_recovery(statistic, PARAMETERS, 0, 1, check_interrupt)
 
 
 def test_an_error_of_duckdb_on_no_rows_is_raised(statistic, monkeypatch):
-    statistic = prepare_statistic(replace(statistic.plan, duckdb_reason="wide"), statistic.snapshot)
     monkeypatch.setattr(ReferenceStatistic, "_execute_statements", Mock(side_effect=ValueError))
     with pytest.raises(ValueError):
-        execute_with_recovery(statistic, BATCH)
+        execute_with_recovery(statistic, PARAMETERS)
 
 
 @pytest.mark.parametrize("text", ["total_cost::VARCHAR", "diagnosis_code"])
@@ -171,13 +128,10 @@ def test_the_deepest_accepted_chain_executes(operation, snapshot):
 
 
 def test_a_left_out_patient_is_counted_for_the_flag_without_a_join_count(snapshot, monkeypatch):
-    statistic = prepare_statistic(
-        compile_sql("SELECT count(DISTINCT patient_id) FROM visits"), snapshot
-    )
-    inject_kernel_error(monkeypatch, snapshot, ValueError())
-    record_duckdb_patients(monkeypatch, failing_patient=17)
-    (values,) = execute_with_recovery(statistic, [{}])
-    assert values.tolist() == [snapshot.patient_count - 1, 1]
+    plan = compile_sql("SELECT count(DISTINCT patient_id) FROM visits")
+    inject_error(monkeypatch, ValueError())
+    values = execute_with_recovery(ReferenceStatistic(plan, snapshot), {})
+    assert values.tolist() == [snapshot.patient_count - 4, 4]
 
 
 @pytest.mark.parametrize(

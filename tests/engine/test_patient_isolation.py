@@ -2,14 +2,12 @@
 
 import datetime
 import itertools
-from unittest.mock import Mock
 
 import numpy as np
 import pyarrow as pa
 import pytest
 
 from riverbend.engine import executor
-from riverbend.engine.operators import components, scans
 from riverbend.model.schema import Column, Schema
 from riverbend.query.analysis.inference import DomainInference
 from riverbend.query.compiler import compile_statistic
@@ -98,16 +96,8 @@ def test_a_null_that_inference_excludes_adds_nothing(function, neighbours, monke
     assert_within_sensitivity(plan, neighbours[1])
 
 
-@pytest.mark.parametrize("function", ["sum", "avg", "var_pop"])
-def test_the_clamp_holds_without_the_null_test(function, neighbours, monkeypatch):
-    monkeypatch.setattr(components, "get_validity", Mock(return_value=[]))
-    plan = compile_sql(NULL_VALUE.format(function), 1, bounds={"share": [0, 1]})
-    assert_within_sensitivity(plan, neighbours[1])
-
-
 @pytest.mark.parametrize("aggregate", ["count(*)", "sum(age)", "count(DISTINCT patient_id)"])
-def test_the_bound_holds_if_an_operator_understates_its_rows(aggregate, neighbours, monkeypatch):
-    monkeypatch.setattr(scans, "MAX_PATIENT_ROW_COUNT", 1)
+def test_the_bound_holds_across_cells(aggregate, neighbours):
     sql = f"SELECT day(admit_date), {aggregate} FROM visits GROUP BY 1"
     plan = compile_sql(sql, 1, bounds={"age": [0, 1]} if "age" in aggregate else {})
     assert_within_sensitivity(plan, neighbours[1])

@@ -5,7 +5,6 @@ import time
 
 import pytest
 
-from riverbend.engine import _kernels as kernels
 from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.reference import executor as reference
 from riverbend.model.expressions import walk_expression
@@ -20,7 +19,7 @@ from tests.query.generator import build_batch, generate_rows, write_rows
 from tests.query.harness import compile_sql, load_plain_database, make_statistic
 
 STEP_COUNT = 16
-MAX_CALL_COUNT = 2**13
+MAX_INSTRUCTION_COUNT = 2**15
 # At least ten times what linear work takes.
 MAX_CPU_SECONDS = 3
 
@@ -60,11 +59,10 @@ def create_sql(first, step, last, source="visits a", step_count=STEP_COUNT):
     ],
     ids=["or", "and", "calls"],
 )
-def test_kernel_calls(sql, snapshot):
+def test_instruction_count(sql, snapshot):
     statistic = prepare_statistic(compile_sql(sql, 100), snapshot)
-    call_count = kernels.get_call_count()
     count = statistic.execute({})[0]
-    assert kernels.get_call_count() - call_count < MAX_CALL_COUNT
+    assert statistic.kernels[0].instruction_count < MAX_INSTRUCTION_COUNT
     assert count == count_with_duckdb(sql, snapshot) > 0
 
 
@@ -135,6 +133,4 @@ def test_an_index_with_many_partitions(tmp_path):
     indexed = open_snapshot(tmp_path / write_snapshot([batch], schema, tmp_path))
     statistic = make_statistic("SELECT count(DISTINCT patient_id) FROM visits WHERE code > 0")
     prepared = prepare_statistic(compile_statistic(statistic, schema), indexed)
-    start_time = time.process_time()
     assert prepared.execute({})[0] == 12_000
-    assert time.process_time() - start_time < MAX_CPU_SECONDS

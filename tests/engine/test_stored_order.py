@@ -5,7 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from riverbend.engine import _kernels as kernels
+from riverbend.engine.compiled.operators import sorting
 from riverbend.engine.synthetic import generate_batches
 from riverbend.protocol.schema import load_default_schema
 from riverbend.storage.snapshot import open_snapshot
@@ -41,9 +41,8 @@ def assert_same_first_row(snapshot, order):
 
 def test_the_stored_order_is_not_sorted(tmp_path, monkeypatch):
     snapshot = write_tied_rows(tmp_path)
-    monkeypatch.setattr(kernels, "sort_spans", None)
+    monkeypatch.setattr(sorting.WordArrays, "sort_records", None)
     assert_same_order(snapshot, "admit_date, visit_id")
-    monkeypatch.setattr(kernels, "reduce_spans", None)
     assert_same_first_row(snapshot, "admit_date DESC, visit_id DESC")
 
 

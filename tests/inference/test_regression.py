@@ -83,7 +83,7 @@ def test_huge_epsilon_gives_the_pooled_fit(snapshot, read_frame, family):
     estimate = run_fit(statistic, plan, compute_sums)
     assert estimate.terms[-3:] == ["diabetes", "usage[mid]", "usage[top]"]
     assert ("intercept" in estimate.terms) == (family != "cox")
-    assert plan.duckdb_reason is None and not plan.release.cutoff_components
+    assert not plan.release.cutoff_components
     assert_equals_pooled(estimate, design, frame)
 
 

@@ -40,7 +40,7 @@ def test_the_engine_subtracts_the_time_before_entry(entry, snapshot, read_frame)
         assert sums / TERM_UNITS == pytest.approx(expected, abs=1e-4)
         return sums
 
-    assert plan.duckdb_reason is None and len(frame) < len(rows)
+    assert len(frame) < len(rows)
     # lifelines takes no negative entry.
     shifted = frame.assign(entry=frame.entry + 100, days=frame.days + 100)
     assert_equals_pooled(run_fit(statistic, plan, compute_sums), design, shifted)

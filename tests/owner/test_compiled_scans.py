@@ -1,4 +1,4 @@
-"""A running hospital with compiled_scans, whose compiler works, crashes, hangs or is missing."""
+"""A running hospital whose compiler works, crashes, hangs or is missing."""
 
 from types import SimpleNamespace
 from unittest import mock
@@ -18,7 +18,7 @@ import sys
 from pathlib import Path
 
 if any("compute.worker" in item for item in sys.orig_argv):
-    from riverbend.engine import executor as interpreter
+    from riverbend.engine.reference.executor import ReferenceStatistic
     from riverbend.engine.compiled import object_files, passes
     from riverbend.owner.compute import compiled_plans
 
@@ -36,7 +36,7 @@ if any("compute.worker" in item for item in sys.orig_argv):
         object_files.COMPILER_COMMAND = sys.executable, "-S", "-c", code
 
     log_calls(passes.BoundBatch, "read_values", "compiled")
-    log_calls(interpreter.PreparedStatistic, "execute_batch", "interpreted")
+    log_calls(ReferenceStatistic, "execute_patients", "duckdb")
     log_calls(object_files, "compile_in_child", "compilation")
     # A saturated test machine may not start the compiler within the usual timeout.
     compiled_plans.COMPILER_TIMEOUT_SECONDS = 25
@@ -52,7 +52,7 @@ FAULTS = {
     # As if the only replica that could compile the plan had failed after planning it.
     "missing after planning": """find_plan = compiled_plans.CompiledPlans.find_plan
     compiled_plans.CompiledPlans.find_plan = lambda *arguments: (
-        None if sys._getframe(2).f_code.co_name == '_check_task' else find_plan(*arguments)
+        None if sys._getframe(1).f_code.co_name == '_check_task' else find_plan(*arguments)
     )""",
 }
 
@@ -60,9 +60,7 @@ FAULTS = {
 def answer_runs(create_cluster, directory, monkeypatch, fault, **changes):
     """Check the answers of ten runs, and return the workers' calls."""
     patch = PATCH.format(fault)
-    hospital = Hospital(
-        create_cluster, directory, monkeypatch, 1, patch, compiled_scans=True, **changes
-    )
+    hospital = Hospital(create_cluster, directory, monkeypatch, 1, patch, **changes)
     process_ids = list(map(hospital.cluster.get_pid, hospital.names))
     hospital.check_answers(hospital.approve_request())
     assert list(map(hospital.cluster.get_pid, hospital.names)) == process_ids
@@ -77,16 +75,19 @@ def test_compiled_code_answers_all_runs(create_cluster, tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("fault", FAULTS)
-def test_the_interpreter_answers_without_the_compiler(fault, create_cluster, tmp_path, monkeypatch):
+def test_duckdb_answers_without_the_compiler(fault, create_cluster, tmp_path, monkeypatch):
     calls = answer_runs(create_cluster, tmp_path, monkeypatch, FAULTS[fault])
-    assert set(calls) == {"compilation", "interpreted"}
+    assert set(calls) == {"compilation", "duckdb"}
 
 
 def test_a_hanging_compiler_gets_less_time_until_a_plan_compiles(tmp_path):
     def find_plan(plans, age):
         statistic = make_statistic(f"SELECT count(*) FROM visits WHERE age > {age}")
         plan = compile_statistic(statistic, snapshot.schema)
-        code, limits = SimpleNamespace(statistic=statistic), PlanLimits(plan.patient_seconds, 1)
+        code, limits = (
+            SimpleNamespace(statistic=statistic),
+            PlanLimits(plan.duckdb_patient_seconds, 1),
+        )
         return plans.find_plan(bytes([age]), SimpleNamespace(code=code, plan=plan, limits=limits))
 
     snapshot = write_rows(generate_rows(0), tmp_path)
@@ -110,12 +111,13 @@ PAIR_SQL = """SELECT count(*) FROM visits a
 
 
 @pytest.mark.parametrize("sql", [FEW_GROUPS_SQL, PAIR_SQL], ids=["few groups", "pairs"])
-def test_a_plan_is_compiled_unless_that_multiplies_its_padding(sql, tmp_path):
+def test_a_plan_over_pairs_is_compiled(sql, tmp_path):
     statistic = make_statistic(sql)
     snapshot = write_rows(generate_rows(0), tmp_path)
     plan = compile_statistic(statistic, snapshot.schema)
-    code, limits = SimpleNamespace(statistic=statistic), PlanLimits(plan.patient_seconds, 1)
+    code, limits = SimpleNamespace(statistic=statistic), PlanLimits(plan.duckdb_patient_seconds, 1)
     with mock.patch("riverbend.owner.compute.compiled_plans.COMPILER_TIMEOUT_SECONDS", 60):
         plans = CompiledPlans(snapshot, tmp_path / "objects")
         compiled = plans.find_plan(b"", SimpleNamespace(code=code, plan=plan, limits=limits))
-    assert bool(compiled) == (sql == PAIR_SQL)
+    # Without its bound on pairs, the join of few groups would be counted at over a second.
+    assert compiled.limits.patient_seconds < 0.1

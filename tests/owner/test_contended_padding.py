@@ -49,7 +49,7 @@ def test_burst_completes_on_starved_cores_that_could_scan_its_rows_in_time():
 
 
 @NEEDS_WIDE_MARGINS
-def test_bursts_of_interpreted_plans_complete_on_contended_cores():
+def test_bursts_of_plans_with_a_larger_p_complete_on_contended_cores():
     assert_bursts_complete(create_contended_hospital(0), 0, 4, patient_seconds=1e-3)
 
 

@@ -188,7 +188,7 @@ def test_default_capacity_holds_the_data_until_a_large_plan_needs_the_memory(
         return [len(loads) for loads in hospital.list_loads()]
 
     large_plan = compile_statistic(load_request_draft(REQUEST).statistic, SCHEMA)
-    patch = MEMORY_PATCH + LARGE_PLAN_PATCH.format(large_plan.patient_bytes)
+    patch = MEMORY_PATCH + LARGE_PLAN_PATCH.format(large_plan.table_bytes)
     hospital = Hospital(
         create_cluster, tmp_path, monkeypatch, 5, patch, data_memory_bytes=0, worker_count=2
     )

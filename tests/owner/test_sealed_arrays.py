@@ -10,10 +10,9 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from benchmarks.engine import draw_parameters
-from riverbend.engine.executor import prepare_statistic
+from riverbend.engine.reference.executor import prepare_statistic
 from riverbend.engine.synthetic import generate_batches
 from riverbend.model.request_file import load_request_draft
 from riverbend.model.schema import load_schema
@@ -35,6 +34,8 @@ from riverbend.storage.array_groups import (
 from riverbend.storage.format import SnapshotError
 from riverbend.storage.sealed_chunks import close_unused_chunks, map_chunk
 from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.tiles.groups import select_tile_groups
+from riverbend.storage.tiles.layouts import list_tile_layouts
 from riverbend.storage.tiles.writer import serve_tile_task
 from riverbend.storage.writer import write_snapshot
 from riverbend.system.errors import UnavailableError
@@ -77,7 +78,6 @@ class Replica:
         self.config = SimpleNamespace(
             **paths, padding_directory=directory / "padding", shares_cores=False, worker_count=2
         )
-        self.config.compiled_scans = False
         self.store = SnapshotStore(self.config)
         asyncio.run(self.store.verify_installed_snapshots())
 
@@ -125,19 +125,12 @@ def skip_padding(monkeypatch):
 def test_a_part_needs_only_the_groups_of_its_plan_in_its_segments(schema_name, tmp_path):
     replica = Replica(tmp_path, schema_name, 30_000, 8_000)
     assert len(replica.snapshot.segments) > PART_COUNT
-    for index, path in enumerate(PATHS[schema_name]):
+    for path in PATHS[schema_name][::3]:
         statistic = load_request_draft(path).statistic
         plan = compile_statistic(statistic, replica.snapshot.schema)
-        plan = replace(plan, duckdb_reason="test") if index % 12 == 11 else plan
-        if index % 6 == 2:
-            # A row limit changes the parts, also if it leaves out nobody.
-            limits = {"row_limits": ((0,),), "max_unchecked_rows": 8}
-            plan = replace(
-                plan, aggregations=tuple(replace(a, **limits) for a in plan.aggregations)
-            )
         prepared = prepare_statistic(plan, replica.snapshot)
         for part_index in range(PART_COUNT):
-            batch = [draw_parameters(statistic, random.Random(n)) for n in range(part_index + 1)]
+            batch = [draw_parameters(statistic, random.Random(part_index))]
             expected = prepared.execute_batch(batch, part_index, PART_COUNT)
             sealed = prepare_statistic(plan, replica.map_part(plan, part_index))
             values = sealed.execute_batch(batch, part_index, PART_COUNT)
@@ -290,11 +283,12 @@ def test_a_restarted_node_loads_its_last_selection_without_a_leader(tmp_path, da
         await replica.store.verify_installed_snapshots()
         await arrays._preloading
         assert not arrays.get_capacity().has_selection
-        task = tasks.MapArrays(replica.snapshot.id, [0, 1, 2, 3], tuple(range(40)))
+        task = tasks.MapArrays(replica.snapshot.id, [0, 1, 2, 3], tuple(groups))
         return {key[1:] for key in arrays.request_chunks(task)}
 
-    replica = Replica(tmp_path)
-    selection = tasks.ArraySelection(tuple(AGE), [2], [1])
+    replica, schema = Replica(tmp_path), load_schema("visits")
+    groups = select_tile_groups(schema, {"visits": ["age"]}, list_tile_layouts(schema)[:1])
+    selection = tasks.ArraySelection(tuple(groups), [2], [1])
     selections = {replica.snapshot.id: selection, "0" * 64: selection}
     asyncio.run(select_arrays())
     if damage == "truncated":
@@ -303,7 +297,7 @@ def test_a_restarted_node_loads_its_last_selection_without_a_leader(tmp_path, da
         changes = {"other_segments": [4]} if damage == "segment" else {"array_groups": (999,)}
         selections = {replica.snapshot.id: selection._replace(**changes)}
         write_selections(replica.config.verification_directory, selections)
-    assert asyncio.run(restart_node()) == {(i, n) for i in (1, 2) for n in AGE if not damage}
+    assert asyncio.run(restart_node()) == {(i, n) for i in (1, 2) for n in groups if not damage}
 
 
 @pytest.mark.usefixtures("skip_padding")

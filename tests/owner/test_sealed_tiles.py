@@ -210,6 +210,5 @@ def test_stored_arrays_do_not_stay_beside_tiles(tmp_path, monkeypatch):
         rehashing.cancel()
 
     replica = Replica(tmp_path)
-    replica.config.compiled_scans = True
     monkeypatch.setattr(cache, "_REHASH_INTERVAL_SECONDS", 0)
     asyncio.run(asyncio.wait_for(upgrade_leader(), 60))

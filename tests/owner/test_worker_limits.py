@@ -30,15 +30,15 @@ from tests.simulation.hospital_model import HospitalModel, create_statistic
 
 GIB = 2**30
 MEDIAN_SQL = PAIR_SQL.format("median")
-KERNEL_ERROR_PATCH = """
-from riverbend.engine.operators.aggregation import Aggregation
+DUCKDB_ERROR_PATCH = """
+from riverbend.engine.reference.executor import ReferenceStatistic
 
-def add_failing_block(self, block, add_block=Aggregation.add_block):
-    add_block(self, block)
-    if block.first_patient <= 17 < block.first_patient + block.patient_count:
+def execute_or_raise(self, parameters, patients, execute=ReferenceStatistic.execute_patients):
+    if len(patients) > 20:
         raise ValueError
+    return execute(self, parameters, patients)
 
-Aggregation.add_block = add_failing_block
+ReferenceStatistic.execute_patients = execute_or_raise
 """
 
 
@@ -107,10 +107,12 @@ def test_memory_that_the_workers_hold_counts_as_available(tmp_path):
 
 def scan_with_min_memory(sql, directory):
     plan, snapshot = compile_plan(sql), open_snapshot(directory)
-    min_bytes = compute_min_memory_bytes(plan.patient_bytes)
+    statistic = prepare_statistic(plan, snapshot)
+    snapshot.get_tile_set(0, statistic.layouts[-1])
+    min_bytes = compute_min_memory_bytes(max(plan.table_bytes, statistic.scratch_bytes))
     used_bytes = int(Path("/proc/self/statm").read_text().split()[5]) * resource.getpagesize()
     resource.setrlimit(resource.RLIMIT_DATA, (used_bytes + min_bytes - GIB // 8,) * 2)
-    return prepare_statistic(plan, snapshot, min_bytes).execute({}).tolist()
+    return statistic.execute({}).tolist()
 
 
 @pytest.mark.parametrize(
@@ -217,7 +219,7 @@ def test_compilation_is_interrupted_at_its_limit_and_the_next_is_right(study):
 def test_worker_gives_the_same_partial_despite_an_engine_error(study, monkeypatch, tmp_path, capfd):
     task = study.build_task(sql="SELECT count(DISTINCT patient_id) FROM visits")
     expected = compute_values(study, task)
-    patch_workers(monkeypatch, tmp_path, KERNEL_ERROR_PATCH)
+    patch_workers(monkeypatch, tmp_path, DUCKDB_ERROR_PATCH)
     assert compute_values(study, task) == expected != []
     assert "a scan raised an error" in capfd.readouterr().err
 

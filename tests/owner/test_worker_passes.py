@@ -34,8 +34,8 @@ def test_each_scan_of_a_pass_has_its_own_outcome(tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     study = Study(tmp_path / "cluster")
     sql = "SELECT {}, count(*) FROM visits GROUP BY 1"
-    interpreted = [study.build_task(sql=sql.format(name)) for name in ("sex", "visit_type")]
-    interpreted = [replace(task, omits_candidates=True) for task in interpreted]
+    duckdb_tasks = [study.build_task(sql=sql.format(name)) for name in ("sex", "visit_type")]
+    duckdb_tasks = [replace(task, omits_candidates=True) for task in duckdb_tasks]
 
     async def select_compiled_groups(workers, task):
         request_id = decode(task.runs[0].payload, RunDocument).request_id
@@ -46,8 +46,8 @@ def test_each_scan_of_a_pass_has_its_own_outcome(tmp_path, monkeypatch):
 
     async def check():
         async with study.run_workers(1) as workers:
-            expected = [(await study.run_task(workers, x)).exact_values for x in interpreted]
-            first, second = [await select_compiled_groups(workers, x) for x in interpreted]
+            expected = [(await study.run_task(workers, x)).exact_values for x in duckdb_tasks]
+            first, second = [await select_compiled_groups(workers, x) for x in duckdb_tasks]
             scans = [
                 replace(first, runs=[replace(first.runs[0], signature=bytes(64))]),
                 merge_tasks(first, second),
@@ -55,7 +55,7 @@ def test_each_scan_of_a_pass_has_its_own_outcome(tmp_path, monkeypatch):
                 replace(first, max_cpu_seconds=0),
                 replace(second, timeout_seconds=0),
                 first,
-                interpreted[0],
+                duckdb_tasks[0],
                 second,
             ]
             replies = workers.call_held_workers([(0, scan) for scan in scans])

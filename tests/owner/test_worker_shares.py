@@ -4,8 +4,6 @@ import math
 
 import pytest
 
-from tests.engine.cases import load_case
-from tests.examples import EXAMPLES_DIRECTORY
 from tests.owner.test_scheduler import list_count_waits
 from tests.simulation.hospital_model import (
     COMPILED_SECONDS,
@@ -103,9 +101,8 @@ def test_draining_leader_starts_only_the_long_jobs_that_end_before_the_running_o
 def test_few_workers_finish_a_burst_of_an_example_on_an_average_dataset(
     worker_count, run_count, is_compiled
 ):
-    plan, _ = load_case(EXAMPLES_DIRECTORY / "patient_level/multimorbidity.toml")
     hospital = HospitalModel(0, worker_count)
-    statistic = hospital.create_statistic(COMPILED_SECONDS if is_compiled else plan.patient_seconds)
+    statistic = hospital.create_statistic(COMPILED_SECONDS if is_compiled else 0.000545316125)
     works = [
         hospital.submit_run(statistic, 0.03 + 0.01 * (index % 8)) for index in range(run_count)
     ]

@@ -17,11 +17,10 @@ def wheel_path(tmp_path_factory):
     directory = tmp_path_factory.mktemp("wheel")
     ignored = shutil.ignore_patterns("__pycache__", "*.egg-info")
     shutil.copytree(ROOT / "src", directory / "src", ignore=ignored)
-    for name in ("pyproject.toml", "setup.py", "README.md"):
+    for name in ("pyproject.toml", "README.md"):
         shutil.copy(ROOT / name, directory)
     command = [sys.executable, "-m", "pip", "wheel", "--no-deps", "--no-build-isolation", "."]
-    environment = os.environ | {"RIVERBEND_CLIENT_ONLY": "1"}
-    subprocess.run([*command, "--no-index", "--quiet"], cwd=directory, env=environment, check=True)
+    subprocess.run([*command, "--no-index", "--quiet"], cwd=directory, check=True)
     (path,) = directory.glob("*.whl")
     return path
 

@@ -1,4 +1,4 @@
-"""Runs `riverbend ARGUMENTS` without LLVM, the kernels, and what Python lacks on Windows.
+"""Runs `riverbend ARGUMENTS` without LLVM and what Python lacks on Windows.
 
 With the argument --import-all it imports every module that a client can use, and prints its path.
 """
@@ -17,9 +17,7 @@ import time
 
 import numpy as np
 
-BLOCKED_MODULES = (
-    "fcntl resource pwd grp termios tty pty syslog uvloop llvmlite riverbend.engine._kernels"
-)
+BLOCKED_MODULES = "fcntl resource pwd grp termios tty pty syslog uvloop llvmlite"
 BLOCKED_ATTRIBUTES = {
     os: "fork forkpty register_at_fork getuid geteuid getgid setsid killpg nice sysconf statvfs "
     "pread preadv pwrite fdatasync posix_fadvise posix_fallocate memfd_create sched_getaffinity "

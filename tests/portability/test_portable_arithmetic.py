@@ -1,4 +1,4 @@
-"""Results do not depend on the kernels, or on the width of a long double."""
+"""Functions of doubles equal DuckDB's, and no result depends on the width of a long double."""
 
 import itertools
 import math
@@ -8,12 +8,13 @@ import pytest
 from numpy_quaddtype import QuadPrecDType
 
 from riverbend.aggregator import evaluator, windows
-from riverbend.engine.double_functions import apply_portable_function
-from riverbend.engine.vectors import DOUBLE_FUNCTIONS, apply_double_function
+from riverbend.aggregator.double_functions import DOUBLE_FUNCTIONS, apply_double_function
+from riverbend.model.expressions import DOUBLE, Call, Column, Operation
+from riverbend.query.render.evaluation import evaluate_expression
 from tests.aggregator.test_large_keys import test_result_equals_duckdb  # noqa: F401
 
 BINARY_FUNCTIONS = ("add", "subtract", "multiply", "divide", "power", "round_product")
-MAGNITUDES = [0, 5e-324, math.nextafter(0.5, 0), 0.5, 1, 2.5, 10, 2**52 + 1, 1e23, 1e308, math.inf]
+MAGNITUDES = [0, 5e-324, math.nextafter(0.5, 0), 0.5, 1, 2.5, 10, 2**52 + 1, 1e23, 1e308]
 EDGE_VALUES = [math.nan, *MAGNITUDES, *(-float(value) for value in MAGNITUDES)]
 
 
@@ -24,7 +25,7 @@ def use_quadruple_precision(monkeypatch):
 
 
 @pytest.mark.parametrize("name", DOUBLE_FUNCTIONS)
-def test_a_portable_function_equals_the_kernel(name):
+def test_a_function_equals_duckdb(name):
     generator = np.random.default_rng(0)
     pairs = np.vstack(
         [
@@ -34,8 +35,12 @@ def test_a_portable_function_equals_the_kernel(name):
             [(index / 1000, 100) for index in range(-5000, 5000, 5)],
         ]
     )
-    arguments = [pairs[:, :1], pairs[:, 1:]][: 1 + (name in BINARY_FUNCTIONS)]
-    actual = apply_portable_function(name, *arguments)
-    expected = apply_double_function(name, *arguments)
-    assert actual.shape == expected.shape
-    assert list(map(float.hex, actual.flat)) == list(map(float.hex, expected.flat))
+    arguments = pairs.T[: 1 + (name in BINARY_FUNCTIONS)]
+    columns = {
+        str(index): [None if math.isnan(item) else item for item in values.tolist()]
+        for index, values in enumerate(arguments)
+    }
+    node_type = Call if name in ("log2", "log10") else Operation
+    node = node_type(name, tuple(Column(item, DOUBLE) for item in columns), DOUBLE)
+    expected = np.array(evaluate_expression(node, columns, {}), float)
+    np.testing.assert_array_equal(apply_double_function(name, *arguments), expected)

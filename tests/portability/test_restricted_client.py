@@ -1,4 +1,4 @@
-"""The client and the console work without the kernels and without Linux's modules."""
+"""The client and the console work without LLVM and without Linux's modules."""
 
 import email
 import json
@@ -79,9 +79,9 @@ def test_every_client_module_imports_from_the_wheel(run_client, client_environme
 
 
 @pytest.mark.parametrize("name", NODE_COMMANDS)
-def test_a_node_command_names_the_missing_kernels(run_client, name):
+def test_a_node_command_names_what_is_missing(run_client, name):
     error = run_client(name, "--help", expected_exit_code=3).stderr
-    assert error.startswith(f"error: `riverbend {name}` requires the compiled kernels")
+    assert error.startswith(f"error: `riverbend {name}` requires Linux and llvmlite")
 
 
 def test_a_study_gives_the_result_of_the_full_installation(
@@ -113,7 +113,7 @@ def test_a_study_gives_the_result_of_the_full_installation(
     run_client("audit", "verify", export_path, "--ca-certificate", authority / "ca.pem")
 
 
-def test_a_dry_run_counts_what_the_kernels_count(read_json, cluster, request_path):
+def test_a_dry_run_counts_what_the_full_installation_counts(read_json, cluster, request_path):
     profile = cluster.get_profile_path("rika")
     dry_run = read_json("request", "dry-run", request_path, "--profile", profile)
     with cluster.connect("rika") as client:

@@ -2,12 +2,10 @@
 
 import pytest
 
-from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.memory import compute_min_memory_bytes
+from riverbend.engine.prediction import find_longer_deadline
 from riverbend.engine.reference import executor as reference
 from riverbend.owner.compute.memory_shares import choose_worker_count, divide_memory
-from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS
-from riverbend.query.analysis.patient_time import compute_min_deadline_seconds
 from riverbend.query.compiler import compile_statistic
 from riverbend.query.limits import MAX_PATIENT_BYTES
 from tests.engine.test_engine_differential import assert_same_values
@@ -32,7 +30,7 @@ def compile_join(code_count, condition):
 
 def test_long_list_fits_the_default_deadline():
     plan = compile_join(400, POSITION_TEST)
-    assert compute_min_deadline_seconds(plan.patient_seconds) < DEFAULT_DEADLINE_SECONDS
+    assert find_longer_deadline(plan, SCHEMA) is None
 
 
 def test_limit_on_stored_rows_replaces_that_of_the_join(tmp_path):
@@ -42,12 +40,13 @@ def test_limit_on_stored_rows_replaces_that_of_the_join(tmp_path):
 
 def test_duckdb_executes_a_short_list_within_a_small_share(tmp_path):
     plan = compile_join(20, UNDOTTED_TEST)
-    memory_bytes = compute_min_memory_bytes(plan.patient_bytes)
-    assert plan.duckdb_reason and memory_bytes < divide_memory(LAPTOP_BYTES, 8)[0]
+    memory_bytes = compute_min_memory_bytes(plan.duckdb_bytes)
+    assert memory_bytes < divide_memory(LAPTOP_BYTES, 8)[0]
     snapshot = write_patients(tmp_path, [3, 500], diagnosis_code=["e11.9"] * 503)
-    assert prepare_statistic(plan, snapshot, memory_bytes).execute({})[0] == 2
+    assert reference.prepare_statistic(plan, snapshot, 0.01).execute({})[0] == 2
     database = reference._open_database(reference.os.getpid())
-    assert database.execute("SELECT current_setting('memory_limit')").fetchall() == [("2.0 GiB",)]
+    [(limit,)] = database.execute("SELECT current_setting('memory_limit')").fetchall()
+    assert float(limit.removesuffix(" MiB")) == pytest.approx(plan.duckdb_bytes / 2**20, abs=1)
 
 
 @pytest.mark.parametrize("core_count", [1, 4, 8, 64])

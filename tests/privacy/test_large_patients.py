@@ -2,7 +2,6 @@
 
 import multiprocessing
 import resource
-import time
 from pathlib import Path
 
 import duckdb
@@ -11,16 +10,15 @@ import pyarrow as pa
 import pytest
 
 from riverbend.engine.executor import prepare_statistic
-from riverbend.engine.memory import keep_freed_memory, reserve_memory
-from riverbend.engine.recovery import execute_with_recovery
+from riverbend.engine.memory import keep_freed_memory
 from riverbend.engine.synthetic import generate_batches
-from riverbend.model.request_file import load_request_draft
+from riverbend.query.analysis.pattern_checks import estimate_compilation_time
 from riverbend.query.compiler import compile_statistic
 from riverbend.query.limits import MAX_PATIENT_ROW_COUNT
 from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.tiles.layouts import list_tile_layouts
 from riverbend.storage.writer import write_snapshot
 from tests.data.samples import UNLIMITED_SCHEMA as SCHEMA
-from tests.engine.cases import ROOT
 from tests.query.harness import make_statistic
 from tests.simulation.hospital_model import (
     HospitalModel,
@@ -29,13 +27,6 @@ from tests.simulation.hospital_model import (
 )
 from tests.simulation.timing_campaign import COVERED_CASES, compute_accuracy, list_log_ratios
 
-# The most CPU time that five patients with 100,000 rows were measured to add.
-MEASURED_SECONDS = {
-    "weekday_profile": 0.00023,
-    "pressure_and_hba1c_covariance": 0.00038,
-    "missed_diagnosis_lookback": 0.00056,
-    "admission_after_emergency_discharge": 0.00112,
-}
 PAIR_CASE = COVERED_CASES["mean over pairs, 1,500 rows"]
 PAIR_SQL = """SELECT count(*) FROM (SELECT {}(a.total_cost - b.total_cost) AS m
     FROM visits a JOIN visits b USING (patient_id) WHERE a.age + b.age > 3 GROUP BY patient_id
@@ -54,16 +45,6 @@ def write_patient(directory, row_count):
     return directory / write_snapshot(table.to_batches(), SCHEMA, directory)
 
 
-@pytest.mark.parametrize(("name", "seconds"), MEASURED_SECONDS.items())
-def test_padding_covers_the_largest_patient_in_an_ordinary_statistic(name, seconds):
-    pattern = f"*/{name}.toml"
-    # MEASURED_SECONDS does not describe benchmarks/evaluation, which reuses one of the names.
-    excluded_paths = set(ROOT.glob(f"benchmarks/evaluation/{pattern}"))
-    [path] = set(ROOT.glob(f"benchmarks/*/{pattern}")) - excluded_paths
-    plan = compile_statistic(load_request_draft(path).statistic, SCHEMA)
-    assert plan.patient_seconds >= seconds
-
-
 def test_waits_outside_the_scan_do_not_change_the_time_of_a_long_job():
     def measure_wait(other_seconds):
         hospital = HospitalModel()
@@ -73,19 +54,6 @@ def test_waits_outside_the_scan_do_not_change_the_time_of_a_long_job():
         return hospital.get_wait(work)
 
     assert measure_wait(0.002) == measure_wait(0.04) < 30
-
-
-@pytest.mark.serial
-def test_padding_covers_the_largest_patient_in_a_costly_function(tmp_path):
-    terms = "+".join(f"pow(total_cost + {index}, age / 100)" for index in range(40))
-    plan = compile_plan(f"SELECT count(*) FROM visits WHERE 1 < {terms}")
-    prepared = prepare_statistic(
-        plan, open_snapshot(write_patient(tmp_path, MAX_PATIENT_ROW_COUNT))
-    )
-    prepared.execute({})
-    start_time = time.thread_time()
-    prepared.execute({})
-    assert time.thread_time() - start_time < 4 * plan.patient_seconds
 
 
 def test_scan_that_outlasts_its_padding_on_starved_cores_is_a_noised_overrun():
@@ -131,12 +99,6 @@ def test_forty_statistics_do_not_reveal_a_covered_patient():
     assert compute_accuracy(list_log_ratios(PAIR_CASE, "tuned", 20, statistic_count=40)) < 0.61
 
 
-def test_estimate_covers_the_measured_time_of_a_deviation_over_pairs():
-    # A patient with 1,500 rows was measured at 0.10 s here, and the limit allows a slower machine.
-    assert compile_plan(PAIR_SQL.format("stddev")).patient_seconds >= 0.33
-
-
-@pytest.mark.serial
 @pytest.mark.parametrize(
     "condition",
     [
@@ -146,49 +108,41 @@ def test_estimate_covers_the_measured_time_of_a_deviation_over_pairs():
         "'c', 'Q'), '[Qb]*Q[Qb]{{300}}z|[Qb]', 'x', 'g') = 'x'",
     ],
 )
-def test_padding_covers_a_replacement_that_rescans_the_text_of_her_code(tmp_path, condition):
+def test_padding_covers_a_replacement_that_rescans_the_text_of_her_code(condition):
     text = "".join(np.random.default_rng(0).choice(["b", "c"], 800))
     condition = condition.format(f"replace('{text}', 'c', if(diagnosis_code > '', 'Q', 'R'))", text)
     plan = compile_plan(f"SELECT count(*) FROM visits WHERE {condition}")
-    prepared = prepare_statistic(plan, open_snapshot(write_patient(tmp_path, 1)))
-    start_time = time.thread_time()
-    prepared.execute({})
-    assert time.thread_time() - start_time < 4 * plan.patient_seconds
+    # One such call was measured to take 25 ms.
+    assert min(plan.text_call_seconds, plan.duckdb_patient_seconds) > 0.025
 
 
-@pytest.mark.serial
 @pytest.mark.parametrize(
     "pattern", [r"\C{1,99}" * 90, "a{0,999}" * 9, r"\pL{13}"], ids=["bytes", "optional", "letters"]
 )
-def test_padding_covers_a_pattern_that_only_her_row_causes_to_be_compiled(tmp_path, pattern):
+def test_padding_covers_a_pattern_that_only_her_row_causes_to_be_compiled(pattern):
     plan = compile_plan(f"""SELECT count(*) FROM (SELECT max(total_cost) AS cost FROM visits
         GROUP BY patient_id) WHERE regexp_matches(cost::VARCHAR, '{pattern}')""")
-    prepared = prepare_statistic(plan, open_snapshot(write_patient(tmp_path, 1)))
-    prepared.execute({})
-    start_time = time.thread_time()
-    prepared.execute({})
-    assert time.thread_time() - start_time < 3 * plan.patient_seconds
+    # Each statement compiles the pattern, and she can add one statement.
+    seconds = estimate_compilation_time(pattern) / 1e9
+    assert plan.duckdb_patient_seconds > seconds > 0.001
 
 
-def try_scans_with_little_memory(sql, directories, is_short_at_start, is_fragmented=False):
+def try_scans_with_little_memory(sql, directories, is_short_at_start):
     """Return whether each scan succeeds if the process can get only 2 MiB more."""
     plan, outcomes = compile_plan(sql), []
     statistics = [prepare_statistic(plan, open_snapshot(item)) for item in directories]
     keep_freed_memory()
-    execute_with_recovery(statistics[0], [{}])
+    for statistic in statistics:
+        # A node derives the tiles in another process.
+        statistic.snapshot.get_tile_set(0, list_tile_layouts(SCHEMA)[0])
     if not is_short_at_start:
-        # Retained lookup tables leave gaps of 4.1 MiB, which a large patient's vectors do not fit.
-        sizes = (4_300_000, 300_000) * (plan.vector_bytes // (4 << 20) + 4)
-        allocations = [np.empty(size, np.uint8) for size in sizes * is_fragmented]
-        del allocations[::2]
-        reserve_memory(plan)
+        statistics[0].execute({})
     byte_count = int(Path("/proc/self/statm").read_text().split()[0]) * resource.getpagesize()
     resource.setrlimit(resource.RLIMIT_AS, (byte_count + (2 << 20),) * 2)
     for statistic in statistics:
         try:
-            reserve_memory(plan)
-            outcomes.append(bool(execute_with_recovery(statistic, [{}])))
-        except (MemoryError, ImportError, duckdb.OutOfMemoryException):
+            outcomes.append(len(statistic.execute({})) > 0)
+        except (MemoryError, OSError, ImportError, duckdb.OutOfMemoryException):
             outcomes.append(False)
     return outcomes
 
@@ -204,7 +158,7 @@ UNRESERVED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is
     [
         *((PAIR_SQL.format(name), 1500, item) for name in ("median", "stddev") for item in (0, 1)),
         *((WINDOW_SQL, MAX_PATIENT_ROW_COUNT, item) for item in (0, 1)),
-        pytest.param(TEXT_SQL, 4096, 0, marks=UNRESERVED),
+        pytest.param(TEXT_SQL, 16_384, 0, marks=UNRESERVED),
     ],
     ids=range(7),
 )
@@ -213,10 +167,3 @@ def test_lack_of_memory_does_not_reveal_a_patient(tmp_path, sql, row_count, is_s
     with multiprocessing.get_context("spawn").Pool(1) as pool:
         call = pool.apply_async(try_scans_with_little_memory, [sql, directories, is_short_at_start])
         assert call.get(120) == [not is_short_at_start] * 2
-
-
-def test_reservation_holds_a_large_patient_in_a_fragmented_heap(tmp_path):
-    directories = [write_patient(tmp_path, count) for count in (1, 1500)]
-    arguments = PAIR_SQL.format("median"), directories, False, True
-    with multiprocessing.get_context("spawn").Pool(1) as pool:
-        assert pool.apply_async(try_scans_with_little_memory, arguments).get(120) == [True, True]

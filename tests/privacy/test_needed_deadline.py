@@ -5,6 +5,7 @@ import re
 import pytest
 
 from riverbend.client.reviews import review_plan
+from riverbend.engine.prediction import predict_execution
 from riverbend.owner.compute.deadlines import compute_deadline_seconds
 from riverbend.query.compiler import compile_statistic
 from tests.privacy.test_large_patients import PAIR_SQL, SCHEMA
@@ -28,22 +29,20 @@ SLOW_SQL = (
 )
 def test_review_states_a_deadline_exactly_if_the_default_is_too_short(sql, is_slow):
     plan, hospital = compile_statistic(make_statistic(sql), SCHEMA), HospitalModel()
-    statistic = create_unmeasured_statistic(plan.patient_seconds, 1)
-    work = hospital.submit_run(statistic, 0.01, timeout_seconds=1000)
+    statistic = create_unmeasured_statistic(predict_execution(plan, SCHEMA).patient_seconds, 1)
+    work = hospital.submit_run(statistic, 0.01, timeout_seconds=1000 if is_slow else 30)
     hospital.run_for(1000)
     wait_seconds = hospital.get_wait(work)
+    assert not isinstance(hospital.releases[work][1], Exception)
     match = re.search(r"deadline of at least (\d+) s", " ".join(review_plan(plan, SCHEMA).warnings))
     assert bool(match) == (wait_seconds > 30) == is_slow
     assert not match or wait_seconds + 1 < int(match[1]) < wait_seconds + 5
 
 
 def test_busy_hospital_whose_padding_has_outgrown_the_default_states_a_deadline_at_once():
-    plan, hospital = (
-        compile_statistic(make_statistic(PAIR_SQL.format("median")), SCHEMA),
-        HospitalModel(),
-    )
+    hospital = HospitalModel()
     hospital.load_account("rounds/widest", 0.125)
-    statistic = create_unmeasured_statistic(plan.patient_seconds, 1)
+    statistic = create_unmeasured_statistic(0.27586519718170166, 1)
     first, *_ = [hospital.submit_run(statistic, 0.01, timeout_seconds=1000) for _ in range(5)]
     work = hospital.submit_run(statistic, 0.01)
     hospital.run_for(1000)

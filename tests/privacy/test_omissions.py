@@ -1,4 +1,4 @@
-"""A result says so if both executors have raised for many patients."""
+"""A result says so if DuckDB has raised for many patients."""
 
 import os
 import random
@@ -21,23 +21,19 @@ import sys
 if "riverbend.owner.compute.worker" in sys.orig_argv:
     from riverbend.engine.compiled import executor
     from riverbend.engine.compiled.ir.function import UnsupportedPlanError
-    from riverbend.engine.operators.aggregation import Aggregation
     from riverbend.engine.reference.executor import ReferenceStatistic
 
-    def add_failing_block(self, block, add_block=Aggregation.add_block):
-        if block.first_patient < 30 and len(self._aggregation.table.components) == 1:
+    def execute_or_raise(self, parameters, patients, execute=ReferenceStatistic.execute_patients):
+        if patients and patients[0] < 30 and len(self.plan.release.tables[0].components) == 1:
             raise ValueError
-        add_block(self, block)
-
-    def raise_error(*_):
-        raise ValueError
+        return execute(self, parameters, patients)
 
     def refuse_plan(*_):
         raise UnsupportedPlanError
 
     # Compiled code has no errors for single patients.
     executor.emit_program = refuse_plan
-    Aggregation.add_block, ReferenceStatistic.execute_patients = add_failing_block, raise_error
+    ReferenceStatistic.execute_patients = execute_or_raise
 """
 
 

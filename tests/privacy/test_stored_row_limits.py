@@ -4,12 +4,12 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from riverbend.engine import _kernels as kernels
 from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.synthetic import generate_batches
 from riverbend.query.analysis.warnings import list_warnings
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.writer import write_snapshot
+from tests.engine.compiled.cycles import CountingProgram
 from tests.engine.test_engine_differential import assert_same_values
 from tests.privacy.test_large_patients import SCHEMA, compile_plan
 
@@ -37,7 +37,8 @@ def test_only_patients_past_the_limit_are_left_out_and_counted(snapshot):
     plan = compile_plan(COSTLY_SQL)
     assert [item.cutoff_cause for item in plan.release.cutoff_components] == ["join"]
     assert assert_same_values(plan, snapshot, {}).tolist() == [101, 2]
-    parts = [prepare_statistic(plan, snapshot).execute({}, index, 40) for index in range(40)]
+    statistic = prepare_statistic(plan, snapshot)
+    parts = [statistic.execute_batch([{}], index, 40)[0] for index in range(40)]
     assert np.sum(parts, 0).tolist() == [101, 2]
 
 
@@ -46,13 +47,10 @@ def test_a_warning_states_the_limit():
     assert "more than 8,192 stored rows" in warning
 
 
-def test_no_function_is_evaluated_on_the_rows_of_a_left_out_patient(snapshot, monkeypatch):
-    lengths = []
+def test_the_rows_of_a_left_out_patient_cost_no_more_than_the_limit(tmp_path):
+    def measure_seconds(row_count):
+        snapshot = write_patients(tmp_path, [row_count])
+        return sum(CountingProgram(plan, {}, snapshot).measure_seconds(snapshot, {}, "heavy"))
 
-    def record_length(*arguments, compute_doubles=kernels.compute_doubles):
-        lengths.extend(item.length for item in arguments if isinstance(item, kernels.Vector))
-        return compute_doubles(*arguments)
-
-    monkeypatch.setattr(kernels, "compute_doubles", record_length)
-    prepare_statistic(compile_plan(COSTLY_SQL), snapshot).execute({})
-    assert ROW_LIMIT / 2 < max(lengths) <= ROW_LIMIT + 2000
+    plan = compile_plan(COSTLY_SQL)
+    assert measure_seconds(100_000) < measure_seconds(ROW_LIMIT) / 2

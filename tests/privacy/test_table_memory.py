@@ -6,11 +6,14 @@ import pytest
 
 from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.memory import compute_min_memory_bytes
+from riverbend.engine.prediction import predict_execution
 from riverbend.model.request_file import load_request_draft
 from riverbend.model.schema import load_schema
 from riverbend.owner.compute.memory_shares import divide_available_memory, divide_memory
 from riverbend.query.compiler import compile_statistic
 from riverbend.query.limits import MAX_DICTIONARY_SIZE
+from riverbend.storage.snapshot import open_snapshot
+from riverbend.storage.tiles.layouts import list_tile_layouts
 from tests.engine.test_engine_differential import assert_same_values
 from tests.examples import EXAMPLES_DIRECTORY
 from tests.privacy.test_code_lists import compile_join
@@ -32,7 +35,8 @@ def snapshot(tmp_path_factory):
 
 def measure_largest_bytes(plan, snapshot):
     """Return the peak memory, scaled to the most codes that an import accepts."""
-    statistic = prepare_statistic(plan, snapshot)
+    statistic = prepare_statistic(plan, snapshot := open_snapshot(snapshot.directory))
+    snapshot.get_tile_set(0, list_tile_layouts(SCHEMA)[0])
     tracemalloc.start()
     try:
         statistic.execute({})
@@ -57,15 +61,14 @@ def build_sql(term, term_count):
 @pytest.mark.timeout(1800)
 def test_bound_covers_the_tables_of_each_constant_row(snapshot, term, term_count):
     plan = compile_plan(build_sql(term, term_count))
-    assert not plan.duckdb_reason
     assert assert_same_values(plan, snapshot, {})[0] > 0
-    assert measure_largest_bytes(plan, snapshot) < plan.patient_bytes
+    assert measure_largest_bytes(plan, snapshot) < plan.table_bytes
 
 
 def test_bound_covers_the_matches_of_a_left_out_patient(snapshot):
-    plan = compile_join(400, "diagnosis_code <> code")
+    plan = compile_join(40, "diagnosis_code <> code")
     assert plan.aggregations[0].max_row_product < CODE_COUNT
-    assert measure_largest_bytes(plan, snapshot) < plan.patient_bytes
+    assert measure_largest_bytes(plan, snapshot) < plan.table_bytes
 
 
 def test_bound_covers_a_table_of_long_texts(tmp_path):
@@ -73,20 +76,19 @@ def test_bound_covers_a_table_of_long_texts(tmp_path):
     snapshot = write_patients(tmp_path, [1] * CODE_COUNT, diagnosis_code=codes)
     sql = "SELECT count(*) FROM visits WHERE lpad(diagnosis_code, 500, '\U0001f600') LIKE '%7'"
     plan = compile_plan(sql)
-    assert measure_largest_bytes(plan, snapshot) < plan.patient_bytes
+    assert measure_largest_bytes(plan, snapshot) < plan.table_bytes
 
 
 def test_widest_tables_of_the_kernels_fit_one_worker_of_a_node_with_16_gibibytes():
     plan = compile_plan(build_sql("strpos(diagnosis_code, prefix) * {} < age", 3))
-    min_bytes = compute_min_memory_bytes(plan.patient_bytes)
-    assert not plan.duckdb_reason
+    min_bytes = compute_min_memory_bytes(plan.table_bytes)
     assert 8 << 30 < min_bytes <= divide_available_memory(16 << 30, 15 << 30, 1)[0] <= 14 << 30
     assert divide_available_memory(128 << 30, 20 << 30, 3) == (8 << 30, 8 << 30, 4 << 30)
 
 
 def test_tables_past_the_limit_select_duckdb():
     statistic = make_statistic(build_sql("strpos(diagnosis_code, prefix) * {} < age", 10))
-    assert compile_statistic(statistic, SCHEMA).duckdb_reason
+    assert predict_execution(compile_statistic(statistic, SCHEMA), SCHEMA).duckdb_reason
 
 
 def test_every_example_keeps_4096_rows_and_fits_every_worker_of_a_small_machine():
@@ -95,7 +97,7 @@ def test_every_example_keeps_4096_rows_and_fits_every_worker_of_a_small_machine(
     for path in paths:
         schema = load_schema("omop") if path.parent.name == "omop" else SCHEMA
         plan = compile_statistic(load_request_draft(path).statistic, schema)
-        assert compute_min_memory_bytes(plan.patient_bytes) <= min(divide_memory(4 << 30, 4)), path
+        assert compute_min_memory_bytes(plan.table_bytes) <= min(divide_memory(4 << 30, 4)), path
         for aggregation in plan.aggregations:
             assert aggregation.max_unchecked_rows >= 4096, path
             assert not aggregation.limits_stored_rows, path

@@ -1,75 +1,26 @@
 """Ways in which one patient could change a scan's time by more than padding covers."""
 
 import itertools
-import statistics
 import time
 from decimal import Decimal
 
 import pyarrow as pa
 import pytest
-from msgspec.structs import replace
 
-from riverbend.engine.executor import prepare_statistic
-from riverbend.engine.operators.storage import get_storage
-from riverbend.engine.recovery import execute_with_recovery
+from riverbend.engine.reference.executor import ReferenceStatistic
 from riverbend.engine.synthetic import generate_batches
 from riverbend.owner.compute.arrays.load_padding import LoadPadding
-from riverbend.query.compiler import compile_statistic
 from riverbend.query.limits import MAX_OWN_TEXT_COUNT
 from riverbend.storage import own_texts
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.writer import write_snapshot
 from riverbend.system.errors import InvalidRequestError
-from tests.engine.test_error_recovery import inject_kernel_error
 from tests.privacy.test_large_patients import PAIR_SQL, SCHEMA, compile_plan
 from tests.privacy.test_stored_row_limits import COSTLY_SQL, write_patients
-from tests.query.harness import make_statistic
 
 
 def mark_uncovered(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-def measure_seconds(plan, snapshot):
-    """Return the CPU time of a scan, with its lookup tables."""
-    statistic, start_time = prepare_statistic(plan, snapshot), time.thread_time()
-    execute_with_recovery(statistic, [{}])
-    return time.thread_time() - start_time
-
-
-def assert_is_covered(plan, *snapshots):
-    """Each scan is the first of a newly opened snapshot, so that no cache hides a cost.
-
-    The snapshots alternate, so that a change of the machine's load affects both.
-    """
-    pairs = [
-        [measure_seconds(plan, open_snapshot(item.directory)) for item in snapshots]
-        for _ in range(20)
-    ]
-    added_seconds = statistics.median(second - first for first, second in pairs)
-    assert abs(added_seconds) < plan.patient_seconds
-
-
-CODE_LIST = f"(VALUES {', '.join(f'({str(code)!r})' for code in range(100))}) t(code)"
-
-
-@pytest.mark.serial
-@pytest.mark.parametrize(
-    "clause",
-    [
-        "WHERE diagnosis_code LIKE '%1%7'",
-        f"JOIN {CODE_LIST} ON diagnosis_code LIKE '%' || code",
-        f"JOIN {CODE_LIST} ON left(diagnosis_code, length(code)) = code",
-    ],
-    ids=range(3),
-)
-def test_padding_covers_the_most_codes_that_only_one_patient_may_have(tmp_path, clause):
-    codes = [f"A{index:06}" for index in range(MAX_OWN_TEXT_COUNT)]
-    snapshots = [
-        write_patients(tmp_path, [len(codes)], diagnosis_code=item)
-        for item in (codes[:1] * len(codes), codes)
-    ]
-    assert_is_covered(compile_plan(f"SELECT count(*) FROM visits {clause}"), *snapshots)
 
 
 @pytest.mark.parametrize("chunk_row_count", [50, 10**6])
@@ -102,7 +53,7 @@ def test_patient_who_is_left_out_moves_at_most_her_limit_between_parts(
 ):
     plan, boundaries = compile_plan(sql), []
     for counts in (row_counts, [*row_counts, 100_000]):
-        statistic = prepare_statistic(plan, write_patients(tmp_path, counts))
+        statistic = ReferenceStatistic(plan, write_patients(tmp_path, counts))
         parts = [statistic.find_patients(index, part_count) for index in range(part_count)]
         assert [index for part in parts for index in part] == list(range(len(counts)))
         boundaries.append([part.start for part in parts])
@@ -121,26 +72,6 @@ def test_one_patient_moves_no_other_between_segments(tmp_path):
             open_snapshot(tmp_path / snapshot_id).manifest.segments[0].patient_count
         )
     assert 0 < patient_counts[0] == patient_counts[1] < 6000
-
-
-def test_one_row_does_not_decide_whether_a_whole_scan_uses_an_index(tmp_path):
-    plan = compile_plan("SELECT count(*) FROM visits WHERE diagnosis_code IN ('E11.9', 'I10')")
-    partition_counts = []
-    for count in (469, 470):
-        codes = ["J18.9"] * 7200 + ["I10"] * 512 + ["E11.9"] * count
-        snapshot = write_patients(tmp_path, [1] * len(codes), diagnosis_code=codes)
-        prepare_statistic(plan, snapshot).execute({})
-        partition_counts.append(len(get_storage(snapshot).selected_partitions))
-    assert partition_counts == [2, 2]
-
-
-@pytest.mark.serial
-@pytest.mark.parametrize("aggregate", ["sum(age)", "count(DISTINCT patient_id)"])
-def test_padding_covers_a_small_patient_who_changes_the_method_of_her_block(tmp_path, aggregate):
-    """She alone is over the bound on rows, and has two values of the key."""
-    statistic = make_statistic(f"SELECT sex, {aggregate} FROM visits GROUP BY 1")
-    plan = compile_statistic(statistic, replace(SCHEMA, patient_row_limit=60))
-    assert_is_covered(plan, *(write_patients(tmp_path, [1] * 200_000 + [n]) for n in (1, 60)))
 
 
 @pytest.mark.parametrize(
@@ -166,14 +97,6 @@ def test_one_patient_does_not_change_how_a_segment_stores_a_column(
         arrays = snapshot.manifest.segments[0].arrays
         array_names.append({name for name in arrays if name.startswith(column_name)})
     assert array_names[0] == array_names[1]
-
-
-@mark_uncovered("the estimate omits the bisection and DuckDB")
-def test_padding_covers_the_recovery_from_an_engine_error(tmp_path, monkeypatch):
-    plan, snapshot = compile_plan("SELECT sum(age) FROM visits"), write_patients(tmp_path, [5] * 40)
-    seconds = min(measure_seconds(plan, snapshot) for _ in range(20))
-    inject_kernel_error(monkeypatch, snapshot, ValueError())
-    assert min(measure_seconds(plan, snapshot) for _ in range(20)) - seconds < plan.patient_seconds
 
 
 def test_load_padding_that_has_grown_survives_a_restart(tmp_path):

@@ -2,14 +2,14 @@
 
 import itertools
 import random
-from unittest.mock import Mock, patch
+from unittest.mock import patch
 
 import pytest
 
-from riverbend.engine import _kernels as kernels
 from riverbend.engine import executor
-from riverbend.engine.operators import ranges
+from riverbend.engine.compiled.operators import joins
 from riverbend.query.optimizer.pair_rewrites import PairRewriter
+from tests.engine.test_engine_differential import prepare_quickly
 from tests.query.generator import QueryGenerator, generate_case, generate_rows, write_rows
 from tests.query.harness import compile_sql, load_plain_database, remove_bound
 
@@ -57,15 +57,13 @@ def snapshot(tmp_path_factory):
 @pytest.fixture
 def count_without_pairs(snapshot, monkeypatch):
     """Return a function that executes a count, and checks its value and that it lists no pairs."""
-    monkeypatch.setattr(ranges, "list_ranges", Mock(wraps=ranges.list_ranges))
+    monkeypatch.setattr(joins, "_list_pairs", None)
 
     def execute_count(sql):
         plan = compile_sql(sql, 1000)
-        count = executor.prepare_statistic(plan, snapshot).execute({})[0]
+        count = prepare_quickly(plan, snapshot).execute({})[0]
         assert count == database.execute(sql).fetchone()[0], sql
-        pair_count = sum(kernels.sum_values(call.args[1]) for call in ranges.list_ranges.mock_calls)
         assert plan.cost_class == "linear" or (plan.cost_class == "duckdb" and "::VARCHAR" in sql)
-        assert pair_count == 0, sql
         return count
 
     with load_plain_database(snapshot) as database:

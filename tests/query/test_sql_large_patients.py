@@ -29,11 +29,11 @@ def write_patients(row_counts, directory, **options):
 def execute_everywhere(plan, snapshot, part_count=1):
     """Return the totals of the native and of the reference executor."""
     functions = (
-        executor.prepare_statistic(plan, snapshot).execute,
-        reference.prepare_statistic(plan, snapshot).execute,
+        executor.prepare_statistic(plan, snapshot).execute_batch,
+        reference.prepare_statistic(plan, snapshot).execute_batch,
     )
     return [
-        sum(execute({}, index, part_count) for index in range(part_count)).tolist()
+        sum(execute([{}], index, part_count)[0] for index in range(part_count)).tolist()
         for execute in functions
     ]
 

@@ -7,7 +7,6 @@ import sys
 import pytest
 
 from benchmarks.duckdb_cache import create_cache_file
-from riverbend.engine import executor, memory
 from riverbend.engine.reference import executor as reference
 from riverbend.protocol.schema import load_default_schema
 from riverbend.query import limits
@@ -71,15 +70,3 @@ def test_one_patient_may_exceed_the_memory_limit_of_duckdb(tmp_path, monkeypatch
     create_cache_file(snapshot)
     statistic = reference.prepare_statistic(compile_sql(f"SELECT COUNT(*) FROM {PAIRS}"), snapshot)
     assert statistic.execute({}).tolist() == [4 + 50 + 50, 2, 0]
-
-
-def test_lookup_tables_past_the_limit_are_not_kept(tmp_path, monkeypatch):
-    snapshot = write_wide_patients([1000], tmp_path)
-    plan = compile_sql("SELECT COUNT(*) FROM visits WHERE contains(upper(diagnosis_code), 'X')")
-    statistic = executor.prepare_statistic(plan, snapshot)
-    statistic.execute({})
-    assert statistic._static_cache
-    monkeypatch.setattr(memory, "MAX_STATIC_TABLE_BYTES", 100_000)
-    statistic = executor.prepare_statistic(plan, snapshot)
-    assert statistic.execute({}).tolist() == [50, 1]
-    assert not statistic._static_cache

@@ -6,7 +6,7 @@ import duckdb
 import numpy as np
 import pytest
 
-from riverbend.engine.vectors import apply_double_function
+from riverbend.aggregator.double_functions import apply_double_function
 from riverbend.model.expressions import DOUBLE, Column, Constant, Operation
 from riverbend.query.render.evaluation import evaluate_expression
 from tests.query.generator import generate_rows, write_rows

@@ -6,8 +6,8 @@ from decimal import Decimal
 
 import pytest
 
+from riverbend.engine.prediction import predict_execution
 from riverbend.model.schema import load_schema
-from riverbend.query.analysis.patient_time import compute_min_deadline_seconds
 from riverbend.query.compiler import compile_statistic
 from riverbend.system.errors import InvalidRequestError
 from tests.query.generator import generate_rows, write_rows
@@ -64,7 +64,8 @@ def test_aggregate_of_a_wide_decimal_over_pairs_fits_the_default_deadline(functi
         WHERE measurement_date >= drug_exposure_start_date
         GROUP BY person_id, drug_exposure_start_date) WHERE x > 1"""
     plan = compile_statistic(make_statistic(sql), load_schema("omop"))
-    assert not plan.duckdb_reason and compute_min_deadline_seconds(plan.patient_seconds) < 25
+    duckdb_reason, patient_seconds = predict_execution(plan, load_schema("omop"))
+    assert not duckdb_reason and patient_seconds < 0.5
 
 
 def test_bounds_clamp_a_sum_past_64_bits(large_snapshot):

@@ -16,23 +16,19 @@ import operator
 import random
 from typing import NamedTuple
 
-from riverbend.model.schema import load_schema
-from riverbend.query.compiler import compile_statistic
 from riverbend.system.cores import count_cores
-from tests.query.harness import make_statistic
 from tests.simulation.timing_target import Target
 
 
 class Case(NamedTuple):
     """patient_seconds is the CPU time that the patient adds, as measured with the engine."""
 
-    source: str
+    # The bound p that the scheduler is given.
+    bound_seconds: float
     patient_seconds: float
     # The elapsed time per CPU second on every worker, and then on the first replica's alone.
     slowdown: float = 1
     replica_slowdown: float = 1
-    # The bound p that the scheduler is given, in place of the compiler's.
-    bound_seconds: float = 0.0
     # The usual deposits leave rounds padded. Otherwise 20 runs may spend the balance, so that most
     # rounds are unpadded.
     is_padded: bool = False
@@ -45,24 +41,23 @@ class Case(NamedTuple):
         }
 
 
-_LINEAR = "(SELECT max(age) AS m FROM visits GROUP BY patient_id)"
-_PAIRS = """(SELECT {}(abs(a.age - b.age)) AS m
-    FROM visits a JOIN visits b USING (patient_id) GROUP BY patient_id)"""
+# The p of a group by patient, and of a mean and a median over pairs, in release 0.5.
+_LINEAR, _MEAN, _MEDIAN = 0.000232420125, 0.06034970283508301, 0.27586519718170166
 # A larger patient than these is left out of a plan over pairs, and costs what a linear plan does.
 COVERED_CASES = {
     "linear, the largest patient": Case(_LINEAR, 0.00015),
-    "mean over pairs, 1,500 rows": Case(_PAIRS.format("avg"), 0.06),
-    "median over pairs, 1,500 rows": Case(_PAIRS.format("median"), 0.276),
+    "mean over pairs, 1,500 rows": Case(_MEAN, 0.06),
+    "median over pairs, 1,500 rows": Case(_MEDIAN, 0.276),
 }
-LIGHT_CASE = Case(_LINEAR, 5e-6, bound_seconds=5e-6)
-PADDED_CASE = Case(_LINEAR, 2e-4, bound_seconds=2e-4, is_padded=True)
-WIDE_CASE = Case(_LINEAR, 3e-3, bound_seconds=3e-3)
+LIGHT_CASE = Case(5e-6, 5e-6)
+PADDED_CASE = Case(2e-4, 2e-4, is_padded=True)
+WIDE_CASE = Case(3e-3, 3e-3)
 CASES = COVERED_CASES | {
     "linear, p of 5 µs": LIGHT_CASE,
     "linear, p of 200 µs, padded": PADDED_CASE,
     "linear, p of 3 ms": WIDE_CASE,
     "linear, p of 3 ms, padded": WIDE_CASE._replace(is_padded=True),
-    "mean over pairs, left out": Case(_PAIRS.format("avg"), 0.006),
+    "mean over pairs, left out": Case(_MEAN, 0.006),
     "linear, cores 2 times slower": Case(_LINEAR, 0.00015, slowdown=2),
     "linear, a replica 2 times slower": Case(_LINEAR, 0.00015, replica_slowdown=2),
     "linear, cores 4 times slower": Case(_LINEAR, 0.00015, slowdown=4),
@@ -79,12 +74,6 @@ STRATEGIES = (
 _STEP_COUNT = 40
 # A scan of this length is split over four workers.
 _SPLIT_SECONDS = 0.03
-
-
-@functools.cache
-def _estimate_patient_seconds(case):
-    statistic = make_statistic(f"SELECT count(*) FROM {case.source} WHERE m > 1")
-    return compile_statistic(statistic, load_schema("visits")).patient_seconds
 
 
 def _run_step(target, case, strategy, statistic, probe_statistic):
@@ -128,8 +117,7 @@ def run_attack(case, strategy, seed, has_patient, spent_evidence, year_share, re
     worker_count = {"concurrent": 8, "split": 8, "rotated": 4}.get(strategy, 1)
     target = Target(case, seed, worker_count, has_patient, spent_evidence, replayed_draws)
     segment_count = worker_count * (strategy == "rotated")
-    bound_seconds = case.bound_seconds or _estimate_patient_seconds(case)
-    statistic = target.create_statistic(bound_seconds, segment_count)
+    statistic = target.create_statistic(case.bound_seconds, segment_count)
     probe_statistic = target.create_probe_statistic()
     target.hospital.submit_run(statistic, 0.0, timeout_seconds=1000)
     target.hospital.run_for(1000)

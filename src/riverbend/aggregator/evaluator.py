@@ -21,9 +21,9 @@ from riverbend.aggregator.bounds import (
     create_unbounded,
     select_bounds,
 )
+from riverbend.aggregator.double_functions import DOUBLE_FUNCTIONS, apply_double_function
+from riverbend.aggregator.logic import apply_logic
 from riverbend.aggregator.ranges import Flags, Floats, Indexes, take_or_null
-from riverbend.engine.double_functions import PORTABLE_FUNCTIONS, apply_double_function
-from riverbend.engine.scalars.arrays import Array, evaluate_operation
 from riverbend.model.expressions import (
     MAX_DATE,
     MIN_DATE,
@@ -156,14 +156,9 @@ class Table:
         )
 
 
-def _apply_logic(operation: Operation, arguments: Sequence[Floats]) -> Floats:
-    result = evaluate_operation(operation, [Array(item, np.isnan(item)) for item in arguments])
-    return np.where(result.nulls, math.nan, result.values)
-
-
 # Noised estimates are doubles whatever their type, so they have the engine's functions of doubles.
 _ARITHMETIC: dict[str, Callable[..., Floats]] = {
-    **{name: functools.partial(apply_double_function, name) for name in PORTABLE_FUNCTIONS},
+    **{name: functools.partial(apply_double_function, name) for name in DOUBLE_FUNCTIONS},
     "integer_divide": lambda left, right: np.trunc(apply_double_function("divide", left, right)),
     "modulo": np.fmod,
     "remainder": np.fmod,
@@ -445,9 +440,11 @@ class Evaluator:
             return _cast_values(arguments[0], first_type, operation.type)
         if operation.operator in _ORDERING_OPERATORS:
             arguments = [self.convert_to_ordered(argument, first_type) for argument in arguments]
-            return self.convert_from_ordered(_apply_logic(operation, arguments), operation.type)
+            return self.convert_from_ordered(
+                apply_logic(operation.operator, arguments), operation.type
+            )
         if operation.operator not in _ARITHMETIC:
-            return _apply_logic(operation, arguments)
+            return apply_logic(operation.operator, arguments)
         values = _apply_arithmetic(operation.operator, arguments, operation.type)
         if operation.type.kind == "date":
             return np.where((values >= MIN_DATE) & (values <= MAX_DATE), values, math.nan)

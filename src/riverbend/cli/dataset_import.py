@@ -35,7 +35,7 @@ from riverbend.system.errors import (
     RiverbendError,
     UnavailableError,
 )
-from riverbend.system.installation import require_kernels
+from riverbend.system.installation import require_node_support
 from riverbend.system.text import parse_assignments
 from riverbend.system.toml_files import find_file
 
@@ -135,7 +135,7 @@ def import_dataset(
     output_format: OutputFormat,
 ) -> None:
     """Replace a dataset's rows with those of the files, without downtime. No budget is reset."""
-    require_kernels("an import")
+    require_node_support("an import")
     from riverbend.importing.importer import import_files
     from riverbend.storage.snapshot import read_manifest
 

@@ -27,7 +27,7 @@ from riverbend.system.errors import (
     RiverbendError,
     UnavailableError,
 )
-from riverbend.system.installation import require_kernels
+from riverbend.system.installation import require_node_support
 
 COMMANDS = {
     "demo": "Run one study on a temporary cluster.",
@@ -79,7 +79,7 @@ def create_app(selected_name: str) -> click.Group:
         command = click.Command(name)
         if name == selected_name:
             if name in NODE_COMMANDS:
-                require_kernels(f"`riverbend {name}`")
+                require_node_support(f"`riverbend {name}`")
             command = importlib.import_module(f"riverbend.cli.{name.replace('-', '_')}").command
         command.help, command.short_help = command.help or summary, summary
         app.add_command(command, name)

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Literal
 
 import msgspec
 
-from riverbend.client.synthetic_execution import create_executor
+from riverbend.engine.reference.executor import ReferenceStatistic
 from riverbend.model.expressions import BOOLEAN, Constant, Expression, Operation, Operator
 from riverbend.model.release import CellTable, Component
 from riverbend.model.statistic import ParameterValue
@@ -52,7 +52,7 @@ def execute_count(
 
     release = msgspec.structs.replace(plan.release, tables=(count.table,))
     count_plan = msgspec.structs.replace(plan, aggregations=(count,), release=release)
-    total = int(create_executor(count_plan, snapshot).execute(parameters).sum())
+    total = int(ReferenceStatistic(count_plan, snapshot).execute(parameters).sum())
     return total // count.table.components[0].exact_unit
 
 

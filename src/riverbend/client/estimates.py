@@ -24,7 +24,6 @@ from riverbend.client.cutoffs import Cutoff, count_cutoffs
 from riverbend.client.models import Dataset
 from riverbend.client.result_table import list_estimate_blocks
 from riverbend.client.reviews import add_other_warnings, review_statistic
-from riverbend.client.synthetic_execution import create_executor
 from riverbend.model.catalog_columns import map_catalog_columns
 from riverbend.model.design import CohortSize
 from riverbend.model.epsilon import to_decimal
@@ -219,6 +218,9 @@ def check_draft(
     plan = compile_statistic(draft.statistic, schema)
     if draft.catalog:
         map_catalog_columns(plan.release)
+    from riverbend.engine.prediction import predict_execution
+
+    duckdb_reason = predict_execution(plan, schema).duckdb_reason
     release, review = plan.release, review_statistic(plan, schema, draft.statistic)
     review = add_other_warnings(review, draft.statistic, schema, schemas_by_dataset or {})
     warnings = [*review.warnings, *list_estimator_warnings(release)]
@@ -240,8 +242,8 @@ def check_draft(
         summary=review.summary,
         codes=describe_codes(plan, draft.statistic),
         warnings=warnings,
-        executor="duckdb" if plan.duckdb_reason else "kernels",
-        fallback_reason=plan.duckdb_reason,
+        executor="duckdb" if duckdb_reason else "kernels",
+        fallback_reason=duckdb_reason,
         cost_class=plan.cost_class,
         release=release,
         estimator_notes=list_estimator_notes(draft.statistic, release),
@@ -257,6 +259,7 @@ def dry_run_draft(
     """Run draft on row_count synthetic rows. An omitted parameter takes its first value."""
     from riverbend.client.estimator_checks import LocalResult
     from riverbend.client.synthetic_checks import open_synthetic_snapshot
+    from riverbend.engine.reference.executor import ReferenceStatistic
     from riverbend.privacy.noise import add_noise
     from riverbend.privacy.sampler import KEY_BYTES
     from riverbend.query.compiler import compile_statistic
@@ -270,7 +273,7 @@ def dry_run_draft(
         DryRun, row_count=row_count, dataset_count=len(draft.datasets), parameters=encoded
     )
     with open_synthetic_snapshot(schema, row_count) as snapshot:
-        prepared = create_executor(plan, snapshot)
+        prepared = ReferenceStatistic(plan, snapshot)
         if draft.statistic.model:
             fit = model_checks.dry_run_model(draft, plan.release, prepared, encoded)
             return create_dry_run(

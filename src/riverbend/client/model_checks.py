@@ -24,7 +24,7 @@ if TYPE_CHECKING:
     import numpy
     from numpy.typing import NDArray
 
-    from riverbend.client.synthetic_execution import PlanExecutor
+    from riverbend.engine.reference.executor import ReferenceStatistic
     from riverbend.inference.estimates import Estimates
 
 _FAMILY_DESCRIPTIONS = {
@@ -127,7 +127,7 @@ def estimate_needed_size(draft: RequestDraft, release: ReleaseSpec) -> CohortSiz
 def dry_run_model(
     draft: RequestDraft,
     release: ReleaseSpec,
-    prepared: "PlanExecutor",
+    prepared: "ReferenceStatistic",
     parameters: Mapping[str, object],
 ) -> "Estimates":
     """Return a fit's coefficients or differences, if every dataset has the rows of prepared."""

@@ -190,12 +190,12 @@ def review_plan(
     plan: Plan, schema: Schema, parameters: Mapping[str, ParameterDomain] | None = None
 ) -> Review:
     """Return the review of a compiled statistic."""
-    from riverbend.query.analysis.patient_time import compute_min_deadline_seconds
+    from riverbend.engine.prediction import find_longer_deadline
     from riverbend.query.analysis.warnings import list_warnings
 
     release, cohorts = _derive_labels(plan, schema)
     warnings = list_warnings(plan, schema, parameters)
-    if (seconds := compute_min_deadline_seconds(plan.patient_seconds)) > DEFAULT_DEADLINE_SECONDS:
+    if seconds := find_longer_deadline(plan, schema):
         warnings.append(
             f"Each run of this SQL is padded, so it needs a deadline of at least {seconds:,} s. "
             f"With the default of {DEFAULT_DEADLINE_SECONDS} s it is likely to fail, uncharged."

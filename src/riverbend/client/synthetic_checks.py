@@ -11,7 +11,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from riverbend.client.synthetic_execution import create_executor
+from riverbend.engine.reference.executor import ReferenceStatistic
 from riverbend.engine.synthetic import create_synthetic_snapshot
 from riverbend.model.analyses import Survival
 from riverbend.model.expressions import decode_value
@@ -101,7 +101,7 @@ def _list_unmatched_warnings(statistic: Statistic, snapshot: Snapshot) -> list[s
         # The run's text decides what matches, and has its own check.
         return []
     plan = compile_statistic(statistic, snapshot.schema)
-    prepared, start, subjects = create_executor(plan, snapshot), 0, list[str]()
+    prepared, start, subjects = ReferenceStatistic(plan, snapshot), 0, list[str]()
     has_match = np.any([prepared.execute(item) for item in _list_parameter_values(statistic)], 0)
     for table in plan.release.aggregate_tables:
         matches = []
@@ -166,7 +166,7 @@ def _count_patients(
     except InvalidRequestError:
         # The added SQL passes a limit of the compiler, which is no mistake of the request.
         return None
-    prepared, size = create_executor(plan, snapshot), plan.release.tables[0].value_count
+    prepared, size = ReferenceStatistic(plan, snapshot), plan.release.tables[0].value_count
     return np.array([prepared.execute(values)[:size] for values in parameter_values])
 
 

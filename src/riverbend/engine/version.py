@@ -10,7 +10,6 @@ from collections.abc import Sequence
 from pathlib import Path
 
 _PACKAGES = ("model", "privacy", "query", "storage", "engine")
-_SUFFIXES = (".py", ".c", ".h")
 _DISTRIBUTIONS = ("riverbend", "duckdb", "numpy", "sqlglot")
 _PART_BYTES = 16
 
@@ -21,10 +20,9 @@ def _compute_engine_version() -> bytes:
     versions = [importlib.metadata.version(name) for name in _DISTRIBUTIONS]
     software_digest = hashlib.sha256(repr(versions).encode())
     for package in _PACKAGES:
-        for path in sorted((root / package).rglob("*")):
-            if path.suffix in _SUFFIXES:
-                software_digest.update(hashlib.sha256(path.read_bytes()).digest())
-    # The C library rounds exp, ln and pow, and the interpreter defines letter case.
+        for path in sorted((root / package).rglob("*.py")):
+            software_digest.update(hashlib.sha256(path.read_bytes()).digest())
+    # The C library rounds exp, ln and pow, and Python defines letter case.
     system = (platform.machine(), platform.libc_ver(), platform.python_version_tuple()[:2])
     system_digest = hashlib.sha256(repr(system).encode())
     # One C library rounds differently on processors with and without fused multiply-add.

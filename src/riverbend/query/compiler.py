@@ -37,19 +37,18 @@ from riverbend.model.schema import Schema
 from riverbend.model.statistic import Statistic, validate_statistic
 from riverbend.query import analyses, limits, regression
 from riverbend.query.analysis.costs import CostAnalysis
+from riverbend.query.analysis.duckdb_time import estimate_duckdb_seconds
 from riverbend.query.analysis.identifier_uses import refuse_mixed_comparisons
 from riverbend.query.analysis.kernel_memory import KernelMemory, bound_duckdb_bytes
 from riverbend.query.analysis.noise_flow import NoiseFlow
 from riverbend.query.analysis.noised_selection import SelectionAnalysis
 from riverbend.query.analysis.output_ranges import OutputRanges
 from riverbend.query.analysis.patient_time import (
-    estimate_covered_seconds,
     estimate_patient_seconds,
     estimate_text_call_seconds,
-    has_ranked_join,
 )
 from riverbend.query.analysis.plan_depth import check_plan_depth
-from riverbend.query.analysis.row_limits import add_row_limits
+from riverbend.query.analysis.row_limits import add_pair_counts, add_row_limits
 from riverbend.query.analysis.time_limits import add_time_limits, find_max_stored_rows
 from riverbend.query.binder.declarations import Declarations
 from riverbend.query.binder.expressions import bind_expression
@@ -141,10 +140,10 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
         KernelMemory, tuple(aggregations), cardinalities, texts, compilation.inference
     )
     memory = measure_memory()
-    duckdb_reason = memory.find_duckdb_reason()
+    is_wide = memory.exceeds_limit()
     costs = CostAnalysis(cardinalities, compilation.inference)
-    cost_class = costs.find_cost_class(aggregations, uses_duckdb=duckdb_reason is not None)
-    arguments = cost_class, duckdb_reason is not None
+    cost_class = costs.find_cost_class(aggregations, uses_duckdb=is_wide)
+    arguments = cost_class, is_wide
     aggregations = [add_row_limits(item, cardinalities, texts, *arguments) for item in aggregations]
     aggregations = list(map(project_shared_expressions, aggregations))
     estimate_seconds = functools.partial(
@@ -158,24 +157,18 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
     patient_bytes += memory.table_bytes
     release = build_release(output, aggregations, compilation, lowered)
     row_limit = max(table.get_patient_row_limit() for table in schema.list_tables())
-    max_relation_rows = max(
-        limits.MAX_PATIENT_RELATION_ROWS if item.limits_stored_rows else item.max_row_product
-        for item in aggregations
-    )
+    aggregations = [add_pair_counts(item, cardinalities, row_limit) for item in aggregations]
     inputs = cardinalities, compilation.inference, texts, schema
-    ranked_indexes = [
-        index for index, item in enumerate(aggregations) if has_ranked_join(*inputs, item)
-    ]
+    duckdb_bytes = bound_duckdb_bytes(aggregations, min(row_count, row_limit))
     plan = Plan(
         tuple(aggregations),
         renumber_columns(release),
         columns_read,
         cost_class,
-        estimate_covered_seconds(*inputs, cost_class, duckdb_reason is not None, aggregations),
-        duckdb_reason,
-        max(limits.MAX_PATIENT_BYTES // 2 // memory.row_bytes, 1),
-        bound_duckdb_bytes(aggregations, row_count) if duckdb_reason else patient_bytes,
-        measure_memory(min(row_count, row_limit), max_relation_rows, ranked_indexes).vector_bytes,
+        tuple(statistic.parameters.items()),
+        estimate_duckdb_seconds(*inputs, aggregations),
+        duckdb_bytes,
+        max(duckdb_bytes, limits.MAX_PATIENT_BYTES // 2) if is_wide else patient_bytes,
         estimate_text_call_seconds(*inputs, aggregations),
     )
     if not schema.compares_identifiers:

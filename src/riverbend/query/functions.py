@@ -68,7 +68,14 @@ SIGNATURES: dict[str, Signature] = {
     "regexp_replace": Signature(
         (TEXT, TEXT, TEXT, TEXT), TEXT, "regexp_replace({0}, {1}, {2}, {3})", (1, 2, 3)
     ),
-    "make_date": Signature((INTEGER, INTEGER, INTEGER), DATE, "make_date({0}, {1}, {2})"),
+    "make_date": Signature(
+        (INTEGER, INTEGER, INTEGER),
+        DATE,
+        "list_transform([struct_pack(y := {0}, m := {1}, d := {2})], lambda _date: "
+        "CASE WHEN _date.y BETWEEN 1 AND 9999 AND _date.m BETWEEN 1 AND 12 THEN "
+        "CASE WHEN _date.d BETWEEN 1 AND day(last_day(make_date(_date.y, _date.m, 1))) THEN "
+        "make_date(_date.y, _date.m, _date.d) END END)[1]",
+    ),
     "last_day": Signature((DATE,), DATE, "last_day({0})"),
     "dayname": Signature((DATE,), TEXT, "dayname({0})"),
     "monthname": Signature((DATE,), TEXT, "monthname({0})"),

@@ -12,12 +12,13 @@ import msgspec
 from riverbend.model.expressions import Expression
 from riverbend.model.relations import Join, Project, Relation, Values, walk_relation
 from riverbend.model.release import CellTable, CutoffCause, ReleaseSpec
+from riverbend.model.statistic import ParameterDomain
 from riverbend.query.limits import MAX_PATIENT_RELATION_ROWS, MAX_PATIENT_ROW_COUNT
 
 # How the work for a patient with n rows grows, in ascending order:
 #   single_pass       n, in one pass over the stored rows
 #   linear            n or n log n, with groups, windows or joins
-#   duckdb            one of those, if DuckDB executes it or computes a text for each row
+#   duckdb            one of those, if it is too wide for vectors or computes a text for each row
 #   enumerated_pairs  n squared
 #   sorted_pairs      n squared, and the pairs are sorted or listed by DuckDB
 CostClass = Literal["single_pass", "linear", "duckdb", "enumerated_pairs", "sorted_pairs"]
@@ -86,7 +87,8 @@ class Aggregation(msgspec.Struct, frozen=True):
     keys[i] has the type of table.keys[i], and contributions[i] belongs to table.components[i].
     Each component's max_contributions is `max_cells` or `max_rows`.
 
-    DuckDB needs at most sum(byte_coefficients[d] * n**d) bytes for a patient with n rows.
+    DuckDB needs at most sum(byte_coefficients[d] * n**d) bytes for a patient with n rows, and
+    `scratch_bytes` for the vectors of its expressions.
     """
 
     table: CellTable
@@ -106,6 +108,9 @@ class Aggregation(msgspec.Struct, frozen=True):
     # Whether row_limits are on the stored rows of each table, because each row is costly.
     limits_stored_rows: bool = False
     byte_coefficients: tuple[int, ...] = ()
+    scratch_bytes: int = 0
+    # For each join in walk_relation(input), the product of its inputs' most rows for one patient.
+    max_pair_counts: tuple[int, ...] = ()
 
     @property
     def max_norm(self) -> int:
@@ -137,6 +142,12 @@ class Aggregation(msgspec.Struct, frozen=True):
             and all(test.cause == "rows" for item in self.samples for test in item.cutoff_tests)
         )
 
+    def resolve_pair_counts(self) -> dict[tuple[int, int], int]:
+        """Return max_pair_counts by the ids of each join's inputs."""
+        joins = (node for node in walk_relation(self.input) if isinstance(node, Join))
+        pairs = zip(joins, self.max_pair_counts, strict=False)
+        return {(id(join.left), id(join.right)): count for join, count in pairs}
+
     def resolve_row_limits(self) -> Iterator[tuple[list[Relation], int]]:
         """Yield each row limit's relations, without constant tables, and their largest product."""
         nodes = list(walk_relation(self.input))
@@ -158,16 +169,12 @@ class Plan(msgspec.Struct, frozen=True):
     release: ReleaseSpec
     columns_read: tuple[str, ...]
     cost_class: CostClass
-    # An estimate of the CPU time that one large patient can add to a scan.
-    patient_seconds: float
-    # Why DuckDB executes the plan on any data, or None if the kernels do.
-    duckdb_reason: str | None
-    # A block of the kernels has at most about this many stored rows, or else one patient.
-    max_block_row_count: int
-    # The most memory that the plan's executor needs for one patient.
-    patient_bytes: int
-    # The memory of the kernels' vectors for the largest patient whom the schema and the plan admit.
-    vector_bytes: int
+    parameter_domains: tuple[tuple[str, ParameterDomain], ...]
+    # An estimate of the CPU time that one patient can add to a scan in DuckDB, and of her memory.
+    duckdb_patient_seconds: float
+    duckdb_bytes: int
+    # The most memory that a compiled scan needs for lookup tables.
+    table_bytes: int
     # The most time of one call of any of its functions in DuckDB, on a stored code.
     text_call_seconds: float
 

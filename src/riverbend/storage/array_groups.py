@@ -98,12 +98,13 @@ def _count_row_bits(table: Schema, column: Column, may_have_tree: bool) -> int:
 def select_array_groups(
     schema: Schema, table_index: int, columns: Collection[str]
 ) -> dict[int, ArrayGroup]:
-    """Return the groups that a scan of a table's columns may read, by number."""
+    """Return the groups in which DuckDB reads a table's columns, by number."""
     return {
         number: group
         for number, group in enumerate(list_array_groups(schema))
         if group.table_index in (None, table_index)
-        and {group.index_column, group.column} <= {"", *columns}
+        and not group.index_column
+        and group.column in ("", *columns)
     }
 
 

@@ -117,9 +117,13 @@ class MappedSegment:
 
     def read_codes(self, column: StoredColumn) -> NDArray[np.int64]:
         """Return the code of column for each row."""
+        return self.read_unsigned_codes(column).astype(np.int64)
+
+    def read_unsigned_codes(self, column: StoredColumn) -> NDArray[Any]:
+        """Like read_codes, in the stored width."""
         if not column.plane_count:
-            return self.read_array(column.name).astype(np.int64)
-        codes = np.zeros(self.description.row_count, np.int64)
+            return self.read_array(column.name)
+        codes = np.zeros(self.description.row_count, np.uint8)
         for bit in range(column.plane_count):
             codes |= self.read_array(f"{column.name}#{bit}") << bit
         return codes

@@ -133,37 +133,43 @@ class Snapshot:
                 segment.mapping.madvise(_MADV_POPULATE_READ)
 
     def read_batches(
-        self, column_names: Collection[str] | None = None, patient_range: range | None = None
+        self, column_names: Collection[str] | None = None
     ) -> Iterator["pyarrow.RecordBatch"]:
-        """Yield the decoded rows of each segment, with the columns `_ordinal` and `_seed`.
+        """Yield the rows of each segment, as create_row_reader does."""
+        for index, segment in enumerate(self.manifest.segments):
+            yield self.create_row_reader(index, column_names)(0, segment.patient_count)
 
+    def create_row_reader(
+        self, segment_index: int, column_names: Collection[str] | None = None
+    ) -> Callable[[int, int], "pyarrow.RecordBatch"]:
+        """Return a function that decodes the rows of a half-open range of a segment's patients.
+
+        The rows have the privacy unit, column_names or else all columns, `_ordinal` and `_seed`.
         Identifiers are ranks: the privacy unit's in the snapshot, any other's within its patient.
-        The arguments skip other columns than the privacy unit, and segments without such a patient.
         """
         import pyarrow
 
-        end_patient = 0
-        for segment in self.segments:
-            first_patient, end_patient = (
-                end_patient,
-                end_patient + segment.description.patient_count,
-            )
-            if patient_range is not None and max(first_patient, patient_range.start) >= min(
-                end_patient, patient_range.stop
-            ):
-                continue
-            offsets = segment.read_array("offsets").astype(np.int64)
-            patients = np.repeat(np.arange(len(offsets) - 1), np.diff(offsets))
-            arrays = {}
+        segment, unit = self.segments[segment_index], self.schema.privacy_unit
+        first_patient = sum(item.patient_count for item in self.manifest.segments[:segment_index])
+        names = [item.name for item in self.schema.columns if item.name != unit]
+        names = [name for name in names if column_names is None or name in column_names]
+        codes = {name: segment.read_unsigned_codes(self.columns[name]) for name in names}
+
+        def read_rows(first: int, end: int) -> "pyarrow.RecordBatch":
+            offsets = segment.read_array("offsets")[first : end + 1].astype(np.int64)
+            patients, arrays = np.repeat(np.arange(first, end), np.diff(offsets)), {}
             for column in self.schema.columns:
-                if column.name == self.schema.privacy_unit:
-                    arrays[column.name] = pyarrow.array(patients + first_patient)
-                elif column_names is None or column.name in column_names:
-                    stored = self.columns[column.name]
-                    arrays[column.name] = _decode_codes(segment.read_codes(stored), stored, column)
-            arrays["_ordinal"] = pyarrow.array(compute_ordinals(offsets).astype(np.int64))
-            arrays["_seed"] = pyarrow.array(segment.read_array("seeds").astype(np.int64)[patients])
-            yield pyarrow.RecordBatch.from_pydict(arrays)
+                if column.name == unit:
+                    arrays[unit] = pyarrow.array(patients + first_patient)
+                elif column.name in codes:
+                    values = codes[column.name][offsets[0] : offsets[-1]].astype(np.int64)
+                    arrays[column.name] = _decode_codes(values, self.columns[column.name], column)
+            ordinals = compute_ordinals(offsets - offsets[0])
+            arrays["_ordinal"] = pyarrow.array(ordinals.astype(np.int64))
+            arrays["_seed"] = pyarrow.array(segment.read_array("seeds")[patients].astype(np.int64))
+            return pyarrow.RecordBatch.from_pydict(arrays)
+
+        return read_rows
 
 
 def _add_items(target: dict[Any, Any], items: dict[Any, Any]) -> Callable[[], None]:

@@ -198,7 +198,7 @@ def publish_snapshot(
     exclusion_version: str = "",
 ) -> str:
     """Add the manifest, rename staging_directory to the snapshot's id, and return that id."""
-    manifest = _build_manifest(layout, segments)
+    manifest = build_manifest(layout, segments)
     manifest = msgspec.structs.replace(
         manifest, salt=salt, threshold_seed=threshold_seed, exclusion_version=exclusion_version
     )
@@ -218,7 +218,8 @@ def publish_snapshot(
     return directory.name
 
 
-def _build_manifest(layout: Layout, segments: list[WrittenSegment]) -> Manifest:
+def build_manifest(layout: Layout, segments: list[WrittenSegment]) -> Manifest:
+    """Return the manifest of segments, without the fields of an import."""
     columns = dict(layout.columns)
     for name in list_ranked_identifiers(layout.schema):
         columns[name] = msgspec.structs.replace(
@@ -235,7 +236,7 @@ def _build_manifest(layout: Layout, segments: list[WrittenSegment]) -> Manifest:
         projections=layout.projections,
         segments=tuple(written.segment for written in segments),
         tables=tuple(
-            _build_manifest(table, [written.tables[index] for written in segments])
+            build_manifest(table, [written.tables[index] for written in segments])
             for index, table in enumerate(layout.tables)
         ),
     )

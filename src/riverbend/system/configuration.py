@@ -67,9 +67,6 @@ class NodeConfig(IdentityFiles, frozen=True, kw_only=True, forbid_unknown_fields
     # arrays. Turn it on only where many nodes share one machine, as in tests: there, each such wait
     # lengthens later loads (journal/timing-evidence.md). Scans do not read it.
     shares_cores: bool = False
-    # Whether an owner compiles plans to machine code. Without that, one patient adds about 30 times
-    # as much to a scan, and the padding of rounds grows with it (journal/compiled-scans.md).
-    compiled_scans: bool = True
     # host:port of the HTTP endpoints /metrics and /health. Empty disables them.
     metrics_address: str = ""
     # Where the node records when each run passes each step, for `python -m benchmarks.phases`.

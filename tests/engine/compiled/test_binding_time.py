@@ -19,6 +19,9 @@ QUERIES = [
     """SELECT sum(n) FROM (SELECT least(count(DISTINCT left(diagnosis_code, 2)), 9) AS n
       FROM visits GROUP BY patient_id)""",
     f"SELECT sum(number) FROM visits JOIN {PATTERNS} ON diagnosis_code LIKE pattern",
+    "SELECT count(*) FROM visits WHERE diagnosis_code LIKE '%1%7'",
+    f"SELECT count(*) FROM visits JOIN {PATTERNS} ON diagnosis_code LIKE '%' || pattern",
+    f"SELECT count(*) FROM visits JOIN {PATTERNS} ON left(diagnosis_code, number) < pattern",
 ]
 
 

@@ -15,7 +15,7 @@ def list_failures(number, directory, seeds=None):
     return [item for item in outcomes if isinstance(item, Exception)], outcomes
 
 
-@pytest.mark.parametrize("number", range(10))
+@pytest.mark.parametrize("number", range(21))
 def test_generated_statistics_equal_duckdb(number, tmp_path):
     failures, outcomes = list_failures(number, tmp_path)
     if failures:

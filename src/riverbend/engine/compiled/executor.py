@@ -36,10 +36,7 @@ class CompiledStatistic(LoadedProgram):
         part_count: int = 1,
         pads_heavy_tiles: bool = False,
     ) -> list[NDArray[np.int64]]:
-        """Return the exact components of each of batch over one part, in one pass.
-
-        The parts add up, but they are not those of the interpreter.
-        """
+        """Return the exact components of each of batch over one part, in one pass."""
         bound = BoundBatch(self, batch, part_index, part_count)
         scan_batches([bound], pads_heavy_tiles)
         return bound.read_values()

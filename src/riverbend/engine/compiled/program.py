@@ -1,7 +1,6 @@
 """Emits the LLVM IR of a plan: a kernel for light tiles, and one for heavy ones."""
 
 import functools
-import time
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -56,6 +55,8 @@ _EMPTY_LANE_CYCLES = 1000
 # A call with the first misses of its arrays, and an instruction that comes from main memory. The
 # instructions of a flush, which each call ends with, are among the latter.
 _CALL_CYCLES, _COLD_INSTRUCTION_CYCLES = 2500, 8
+# Linux's number. A client emits IR on other systems too.
+_CLOCK_MONOTONIC = 1
 DRIVER_NAME = "scan_blocks"
 _POINTERS = ("arrays", "arguments", "totals", "scratch")
 _INTEGERS = ("first_tile", "end_tile", "min_step_count")
@@ -198,7 +199,7 @@ def _emit_kernel(
 
 def _read_clock(buffer: str) -> Scalar:
     """Return the nanoseconds of the monotonic clock, which needs no system call."""
-    arguments = ("i32", str(time.CLOCK_MONOTONIC)), ("ptr", buffer)
+    arguments = ("i32", str(_CLOCK_MONOTONIC)), ("ptr", buffer)
     emit_effect(format_call("clock_gettime", "i32", *arguments), 0)
     return load_scalar(buffer) * 10**9 + load_scalar(compute_address(buffer, 1, 8))
 

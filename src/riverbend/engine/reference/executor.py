@@ -1,6 +1,6 @@
 """The reference executor: DuckDB runs the checked plan, rendered as SQL.
 
-It is the oracle for the native engine, its fallback, and the benchmark's baseline. It reads the
+It is the oracle for compiled scans, its fallback, and the benchmark's baseline. It reads the
 snapshot's cache file if benchmarks/duckdb_cache.py has made one, and otherwise decodes one segment
 at a time, which is slower but needs no disk space.
 """
@@ -39,6 +39,7 @@ if TYPE_CHECKING:
 CACHE_SUFFIX = ".v2.duckdb"
 # Every worker has its own DuckDB, so both its buffer pool and a statement's input are bounded.
 _CACHE_MEMORY_LIMIT = "450MB"
+# With less memory than MAX_PATIENT_BYTES, a statement has fewer rows in proportion.
 _ROWS_PER_STATEMENT = 2_000_000
 
 
@@ -47,11 +48,9 @@ class ReferenceStatistic:
 
     def __init__(self, plan: Plan, snapshot: Snapshot, memory_share: float = 1) -> None:
         # What the patients of one statement may need. The largest has to fit.
-        self._max_bytes = max(
-            int(MAX_PATIENT_BYTES * memory_share), min(plan.patient_bytes, MAX_PATIENT_BYTES)
-        )
-        self._plan = plan
-        self._snapshot = snapshot
+        self._max_bytes = max(int(MAX_PATIENT_BYTES * memory_share), plan.duckdb_bytes)
+        self.plan = plan
+        self.snapshot = snapshot
         self._has_cache = False
         # The columns that the plan reads, by the index of their table.
         self._column_names: dict[int, set[str]] = {}
@@ -62,11 +61,24 @@ class ReferenceStatistic:
         self, parameters: Parameters, part_index: int = 0, part_count: int = 1
     ) -> NDArray[np.int64]:
         """Return the exact components over one of `part_count` ranges of patients."""
-        first, end = (
-            self._snapshot.patient_count * index // part_count
-            for index in (part_index, part_index + 1)
-        )
-        return self.execute_patients(parameters, range(first, end))
+        return self.execute_patients(parameters, self.find_patients(part_index, part_count))
+
+    def execute_batch(
+        self, batch: Sequence[Parameters], part_index: int = 0, part_count: int = 1
+    ) -> list[NDArray[np.int64]]:
+        """Like execute for each of batch."""
+        return [self.execute(parameters, part_index, part_count) for parameters in batch]
+
+    def find_patients(self, part_index: int, part_count: int) -> range:
+        """Return the indexes of one part's patients, who are in its list_part_segments."""
+        counts = [segment.patient_count for segment in self.snapshot.manifest.segments]
+
+        def find_first_patient(part: int) -> int:
+            # Segments count as equal, so that no patient decides which of them a part reads.
+            index, remainder = divmod(part * len(counts), part_count)
+            return sum(counts[:index]) + (remainder and counts[index] * remainder // part_count)
+
+        return range(find_first_patient(part_index), find_first_patient(part_index + 1))
 
     def execute_patients(
         self, parameters: Parameters, patients: Sequence[int]
@@ -74,7 +86,7 @@ class ReferenceStatistic:
         """Return the exact components over the patients with the ascending indexes `patients`."""
         if not patients:
             return self._execute_without_rows(parameters)
-        totals = np.zeros(self._plan.release.value_count, np.int64)
+        totals = np.zeros(self.plan.release.value_count, np.int64)
         for cursor, chunk in self._open_cursors(range(patients[0], patients[-1] + 1)):
             first, end = (bisect.bisect_left(patients, item) for item in (chunk.start, chunk.stop))
             if first < end:
@@ -85,7 +97,7 @@ class ReferenceStatistic:
         """Return zeros, or raise what DuckDB raises for the plan's SQL on any data."""
         with _open_database(os.getpid()).cursor() as cursor:
             for index, names in self._column_names.items():
-                columns = map(self._snapshot.schema.list_tables()[index].get_column, names)
+                columns = map(self.snapshot.schema.list_tables()[index].get_column, names)
                 items = ["_patient BIGINT", "_ordinal BIGINT"]
                 items += (f'"{item.name}" {SQL_TYPES[item.type]}' for item in columns)
                 cursor.execute(f"CREATE TEMP TABLE stored_rows_{index} ({', '.join(items)})")
@@ -115,16 +127,14 @@ class ReferenceStatistic:
         self, cursor: "duckdb.DuckDBPyConnection", parameters: Parameters, patients: Sequence[int]
     ) -> NDArray[np.int64]:
         values, cutoff_counts = [], []
-        for aggregation in self._plan.aggregations:
+        for aggregation in self.plan.aggregations:
             table, tables = aggregation.table, self._render_tables(patients, [])
             left_out: list[str] = []
-            # In a run, the largest patient must not decide whether all rows are read again.
-            max_row_count = self._snapshot.manifest.max_patient_row_count
-            if self._plan.duckdb_reason or aggregation.max_unchecked_rows < max_row_count:
-                for inputs, limit in aggregation.resolve_row_limits():
-                    sql = render_row_limit(inputs, limit, tables, parameters)
-                    left_out += (str(patient) for (patient,) in cursor.execute(sql).fetchall())
-                    tables = self._render_tables(patients, left_out)
+            # The largest patient must not decide whether all rows are read again.
+            for inputs, limit in aggregation.resolve_row_limits():
+                sql = render_row_limit(inputs, limit, tables, parameters)
+                left_out += (str(patient) for (patient,) in cursor.execute(sql).fetchall())
+                tables = self._render_tables(patients, left_out)
             shapes = [(table.cell_count, item.bin_count) for item in table.components]
             blocks = [np.zeros(shape, np.int64) for shape in shapes]
             for sample in aggregation.samples:
@@ -150,30 +160,28 @@ class ReferenceStatistic:
 
     def _open_cursors(self, patients: range) -> Iterator[tuple["duckdb.DuckDBPyConnection", range]]:
         """Yield cursors, each with a chunk of `patients` that its tables `stored_rows_N` hold."""
-        cache_path, process_id = get_cache_path(self._snapshot), os.getpid()
+        cache_path, process_id = get_cache_path(self.snapshot), os.getpid()
         # Nothing verifies that copy, so a worker ignores it.
-        has_cache = self._has_cache = self._snapshot.reads_files and cache_path.exists()
+        has_cache = self._has_cache = self.snapshot.reads_files and cache_path.exists()
         database = (
             _open_cache_file(cache_path, process_id) if has_cache else _open_database(process_id)
         )
-        snapshot = self._snapshot
+        snapshot = self.snapshot
         tables = [snapshot.get_table(table.table) for table in snapshot.schema.list_tables()]
-        readers = {
-            index: tables[index].read_batches(names, patients)
-            for index, names in self._column_names.items()
-            if not has_cache
-        }
         with database.cursor() as cursor:
             if not has_cache:
                 _configure_database(cursor, f"{self._max_bytes}B")
             for segment_index, first_patient, indexes in self._list_segment_ranges(patients):
-                batches = {index: next(reader) for index, reader in readers.items()}
+                readers = {
+                    index: tables[index].create_row_reader(segment_index, names)
+                    for index, names in self._column_names.items()
+                    if not has_cache
+                }
                 offsets = snapshot.segments[segment_index].read_array("offsets").astype(np.int64)
                 for first, end in self._split_patients(offsets, indexes):
-                    for index, batch in batches.items():
-                        rows = tables[index].segments[segment_index].read_array("offsets")
+                    for index, read_rows in readers.items():
                         sql = render_stored_rows(tables[index].schema, self._column_names[index])
-                        cursor.register("batch", batch[int(rows[first]) : int(rows[end])])
+                        cursor.register("batch", read_rows(first, end))
                         cursor.execute(f"DROP TABLE IF EXISTS stored_rows_{index}")
                         cursor.execute(f"CREATE TEMP TABLE stored_rows_{index} AS {sql}")
                     yield cursor, range(first_patient + first, first_patient + end)
@@ -181,7 +189,7 @@ class ReferenceStatistic:
     def _list_segment_ranges(self, patients: range) -> Iterator[tuple[int, int, range]]:
         """Yield each segment's index, its first patient, and its indexes of `patients`."""
         first_patient = 0
-        for segment_index, segment in enumerate(self._snapshot.segments):
+        for segment_index, segment in enumerate(self.snapshot.segments):
             count = segment.description.patient_count
             first, end = patients.start - first_patient, patients.stop - first_patient
             if indexes := range(max(first, 0), min(end, count)):
@@ -196,8 +204,8 @@ class ReferenceStatistic:
         DuckDB's memory limit omits some allocations, such as the values of a quantile.
         """
         row_counts = np.diff(offsets).astype(np.float64)
-        shares = row_counts / _ROWS_PER_STATEMENT
-        for aggregation in self._plan.aggregations:
+        shares = row_counts / (_ROWS_PER_STATEMENT * self._max_bytes / MAX_PATIENT_BYTES)
+        for aggregation in self.plan.aggregations:
             byte_counts = np.polyval(
                 np.array(aggregation.byte_coefficients[::-1], float), row_counts
             )

@@ -6,12 +6,10 @@ import traceback
 from collections.abc import Iterator
 from types import FrameType
 
-from riverbend.engine.executor import PreparedStatistic
 from riverbend.owner.compute.tasks import SlowCompilationError
 from riverbend.query.compiler import compile_statistic
 
 _RETRY_SECONDS = 0.01
-_INTERRUPTIBLE_CODES = {compile_statistic.__code__, PreparedStatistic.bind_public_terms.__code__}
 
 
 class _CompilationInterrupt(BaseException):
@@ -28,7 +26,7 @@ def limit_compilation(max_cpu_seconds: float) -> Iterator[None]:
         codes = [item.f_code for item, _ in traceback.walk_stack(frame)]
         # An interrupted import can leave a module unusable.
         is_importing = any(code.co_filename.startswith("<frozen importlib") for code in codes)
-        if _INTERRUPTIBLE_CODES.intersection(codes) and not is_importing:
+        if compile_statistic.__code__ in codes and not is_importing:
             is_interrupted = True
             raise _CompilationInterrupt
 

@@ -24,12 +24,14 @@ COMPILER_TIMEOUT_SECONDS = 6.0
 # After a timeout, a worker allows this share of it until it has a compiled plan again. That
 # suffices for an ordinary plan, and a compiler that always hangs blocks it less for each statistic.
 _SHORT_TIMEOUT_SHARE = 1 / 6
-# A plan is interpreted if compiling it would multiply its padding by this, to over this time.
+# A plan goes to DuckDB if compiling it would multiply its padding by this, to over this time.
 _MAX_PADDING_RATIO, _ACCEPTED_PADDING_SECONDS = 1.5, 0.5
+# Bounds the size of a batch's reply, and the time that its noise takes.
+_MAX_BATCH_VALUE_COUNT = 100_000
 
 
 class CompiledPlan(NamedTuple):
-    """limits replace those of the interpreter."""
+    """limits replace those of DuckDB."""
 
     statistic: CompiledStatistic
     limits: tasks.PlanLimits
@@ -53,17 +55,16 @@ class CompiledPlans:
         self._timeout_share = 1.0
 
     def find_plan(self, encoded_code: bytes, statistic: PlannedStatistic) -> CompiledPlan | None:
-        """Return the compiled form of a statistic, or None if the interpreter has to execute it."""
+        """Return the compiled form of a statistic, or None if DuckDB has to execute it."""
         entry = self._plans.find_value(encoded_code)
         return (entry or self._plans.store_value(encoded_code, (self._compile(statistic),)))[0]
 
     def _compile(self, statistic: PlannedStatistic) -> CompiledPlan | None:
-        snapshot, domains = self._snapshot, statistic.code.statistic.parameters
+        snapshot, plan = self._snapshot, statistic.plan
+        domains = statistic.code.statistic.parameters
         timeout_seconds = self._timeout_share * COMPILER_TIMEOUT_SECONDS
         try:
-            compiled = compile_plan(
-                statistic.plan, domains, snapshot, self._directory, None, timeout_seconds
-            )
+            compiled = compile_plan(plan, domains, snapshot, self._directory, None, timeout_seconds)
             self._timeout_share = 1.0
             parameters = decode_parameters(domains, get_first_parameters(domains))
             segment_seconds = compiled.estimate_segment_seconds(parameters)
@@ -75,17 +76,18 @@ class CompiledPlans:
             # The compiler reads no row and no text, so its messages depend on no patient.
             _logger.error("a plan could not be compiled", extra={"error": repr(error)[:500]})
             return None
-        # The counts ignore that a filter or a cast can leave a patient only a few groups to join.
-        interpreted_seconds = MARGIN_FACTOR * statistic.limits.patient_seconds
-        max_seconds = max(_MAX_PADDING_RATIO * interpreted_seconds, _ACCEPTED_PADDING_SECONDS)
+        duckdb_seconds = MARGIN_FACTOR * statistic.limits.patient_seconds
+        max_seconds = max(_MAX_PADDING_RATIO * duckdb_seconds, _ACCEPTED_PADDING_SECONDS)
         if compiled.estimate_padding_seconds() > max_seconds:
             return None
         groups = select_tile_groups(snapshot.schema, compiled.columns, compiled.layouts)
-        min_bytes = compute_min_memory_bytes(compiled.scratch_bytes)
+        min_bytes = compute_min_memory_bytes(max(compiled.scratch_bytes, plan.table_bytes))
+        run_count = min(tasks.MAX_BATCH_COUNT, _MAX_BATCH_VALUE_COUNT // plan.release.value_count)
         limits = replace(
             statistic.limits,
             patient_seconds=compiled.count_scan_seconds(),
-            min_memory_bytes=max(statistic.limits.min_memory_bytes, min_bytes),
+            max_run_count=max(run_count, 1),
+            min_memory_bytes=min_bytes,
             numbered_groups=tuple(groups.items()),
             max_part_count=max(len(snapshot.segments), 1),
             segment_seconds=segment_seconds,

@@ -88,7 +88,7 @@ class ComputeDriver:
         # By CacheId, the array groups of the plans that _place_segments has seen.
         self._placed_groups: dict[str, set[int]] = {}
         # The statistics whose compiled code has been missing on a majority of the replicas.
-        self._interpreted_keys: set[StatisticKey] = set()
+        self._duckdb_keys: set[StatisticKey] = set()
         self._planning_locks: dict[StatisticKey, asyncio.Lock] = {}
         self._working_set = WorkingSet(workers.arrays.get_selected_groups)
         self._published_ids: set[str] = set()
@@ -240,7 +240,7 @@ class ComputeDriver:
             # Some replica has compiled the plan, but those that could scan have not.
             if self._plans.get(key) is plan:
                 del self._plans[key]
-                self._interpreted_keys.add(key)
+                self._duckdb_keys.add(key)
         plan = self._find_plan(key) or await self._load_plan(key, run)
         return await self._compute_planned(task, run, key, plan, arrival_time, deadline)
 
@@ -405,7 +405,7 @@ class ComputeDriver:
             key.dataset,
             key.snapshot_id,
             publication_id=key.publication_id,
-            is_interpreted=key in self._interpreted_keys,
+            uses_duckdb=key in self._duckdb_keys,
         )
         work = Work(task, researcher, self._loop.time(), math.inf, key.snapshot_id)
         work.required_worker = worker
@@ -421,7 +421,7 @@ class ComputeDriver:
         known = self._plans[key].limits if key in self._plans else None
         is_wider = known and known.max_part_count and limits.max_part_count
         is_wider = is_wider and known and limits.patient_seconds > known.patient_seconds
-        if (not known or is_wider) and task.is_interpreted == (key in self._interpreted_keys):
+        if (not known or is_wider) and task.uses_duckdb == (key in self._duckdb_keys):
             self._add_plan(key, _Plan(limits, self._dispatcher.create_statistic(key, limits)))
         if worker and (plan := self._plans.get(key)):
             plan.statistic.used_workers.add(worker)

@@ -103,8 +103,8 @@ class PlanStatistic(Call[PlanLimits], frozen=True):
     snapshot_id: SnapshotId
     max_compilation_seconds: _Seconds = 0.0
     publication_id: str = ""
-    # Whether the reply has the interpreter's limits, even if the worker could compile the plan.
-    is_interpreted: bool = False
+    # Whether the reply has DuckDB's limits, even if the worker could compile the plan.
+    uses_duckdb: bool = False
 
 
 class Computed(msgspec.Struct, frozen=True, array_like=True):

@@ -13,8 +13,8 @@ from typing import TypeVar
 
 import numpy as np
 
-from riverbend.engine.memory import keep_freed_memory
-from riverbend.engine.scalars.binder import Parameters
+from riverbend.engine.memory import FULL_MEMORY_BYTES, keep_freed_memory
+from riverbend.engine.reference.executor import ReferenceStatistic
 from riverbend.engine.version import ENGINE_VERSION, combine_engine_versions
 from riverbend.model.request_file import validate_draft
 from riverbend.model.statistic import decode_parameters
@@ -32,7 +32,7 @@ from riverbend.owner.compute.worker_scans import (
     ScanOutcome,
     bind_constants,
     execute_pass,
-    interpret_scan,
+    scan_in_duckdb,
 )
 from riverbend.owner.state.commands import Candidate
 from riverbend.privacy.noise import derive_randomness
@@ -41,6 +41,7 @@ from riverbend.protocol.documents import RunDocument
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.envelope import seal_values
 from riverbend.query.limits import raise_recursion_limit
+from riverbend.query.render.expression_sql import Parameters
 from riverbend.storage.format import SnapshotError
 from riverbend.storage.snapshot import Snapshot
 from riverbend.storage.tiles.version import TILE_VERSION
@@ -159,7 +160,8 @@ class _Worker:
         if isinstance(task, tasks.PlanStatistic):
             with limit_compilation(task.max_compilation_seconds):
                 statistic = self._get_plans(task).get_statistic(code)
-            compiled = None if task.is_interpreted else self._find_compiled(task, code, statistic)
+            plans = self._compiled_plans[task.dataset]
+            compiled = None if task.uses_duckdb else plans.find_plan(code, statistic)
             if compiled:
                 bind_constants(compiled.statistic, statistic.code.statistic.parameters)
             return (compiled or statistic).limits
@@ -178,15 +180,6 @@ class _Worker:
             plans = self._plans[task.dataset] = PlanCache(snapshot, self._plan_directory)
             self._compiled_plans[task.dataset] = CompiledPlans(snapshot, self._plan_directory)
         return plans
-
-    def _find_compiled(
-        self,
-        task: tasks.PlanStatistic | tasks.ComputePartials,
-        code: bytes,
-        statistic: PlannedStatistic,
-    ) -> CompiledPlan | None:
-        plans = self._compiled_plans[task.dataset]
-        return plans.find_plan(code, statistic) if self._config.compiled_scans else None
 
     def _compute_pass(
         self, scans: list[tuple[tasks.ComputePartials, bytes]], memory_bytes: int
@@ -207,10 +200,9 @@ class _Worker:
                 passes.setdefault(scan.snapshot, {})[index] = checked, scan
                 return
             else:
-                checked.statistic.prepared.limit_memory(memory_bytes)
-                if not (outcome := interpret_scan(checked.statistic, task, batch)).values:
-                    # The interrupt may have left one of the statistic's lookup tables incomplete.
-                    checked.plans.discard_statistic(code)
+                inputs = checked.statistic.plan, checked.plans.snapshot
+                share = min(memory_bytes / FULL_MEMORY_BYTES, 1)
+                outcome = scan_in_duckdb(ReferenceStatistic(*inputs, share), task, batch)
             outcomes[index] = self._build_reply(checked, outcome)
 
         for index, scan in enumerate(scans):
@@ -230,7 +222,8 @@ class _Worker:
     ) -> _CheckedTask:
         plans, compiled = self._get_plans(task), None
         with limit_compilation(task.max_compilation_seconds):
-            statistic = plans.get_statistic(code, task.plan_generation)
+            statistic = plans.get_statistic(code)
+        compiled_plans = self._compiled_plans[task.dataset]
         # Adding the parts reads no rows.
         if not task.exact_parts:
             is_compiled = reads_tiles(task, plans.snapshot)
@@ -238,7 +231,7 @@ class _Worker:
                 raise tasks.NotCompiledError(
                     f"the task has tile version {task.tile_version}, expected {TILE_VERSION}"
                 )
-            if is_compiled and not (compiled := self._find_compiled(task, code, statistic)):
+            if is_compiled and not (compiled := compiled_plans.find_plan(code, statistic)):
                 raise tasks.NotCompiledError("this replica has not compiled the plan")
             limits = (compiled or statistic).limits
             if compiled and limits.patient_seconds > task.patient_seconds:

@@ -12,11 +12,10 @@ from numpy.typing import NDArray
 
 from riverbend.engine.compiled.executor import CompiledStatistic
 from riverbend.engine.compiled.passes import BoundBatch, BoundRun, ScanMeter, scan_batches
-from riverbend.engine.memory import reserve_memory
 from riverbend.engine.recovery import execute_with_recovery
+from riverbend.engine.reference.executor import ReferenceStatistic
 from riverbend.model.statistic import ParameterDomain, decode_parameters, get_first_parameters
 from riverbend.owner.compute import tasks
-from riverbend.owner.compute.plan_cache import PlannedStatistic
 from riverbend.query.render.expression_sql import Parameters
 
 _Result = TypeVar("_Result")
@@ -96,15 +95,14 @@ def _read_clocks() -> NDArray[np.float64]:
     return np.array([time.thread_time(), time.monotonic()])
 
 
-def interpret_scan(
-    statistic: PlannedStatistic, task: tasks.ComputePartials, batch: list[Parameters]
+def scan_in_duckdb(
+    statistic: ReferenceStatistic, task: tasks.ComputePartials, batch: list[Parameters]
 ) -> ScanOutcome:
     """Return the exact values of batch over the task's part."""
     start_times, part = _read_clocks(), (task.part_index, task.part_count)
-    reserve_memory(statistic.plan)
     values = _call_within_limits(
         (task.max_cpu_seconds, task.timeout_seconds),
-        lambda x: execute_with_recovery(statistic.prepared, batch, *part, x.check_interrupt),
+        lambda x: [execute_with_recovery(statistic, y, *part, x.check_interrupt) for y in batch],
     )
     return ScanOutcome(values or [], *(_read_clocks() - start_times).tolist())
 

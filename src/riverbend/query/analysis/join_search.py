@@ -4,8 +4,6 @@ It sorts the right rows by the keys of all equalities and by one more key, so th
 matches are a range. engine/operators/matching.py can do at least what this file promises.
 """
 
-from collections.abc import Callable
-
 from riverbend.model.expressions import (
     DATE,
     Constant,
@@ -33,36 +31,6 @@ def is_searched(join: Join) -> bool:
         and get_column_names(item.argument, *list_expressions(item.order_by)) <= names
         for item in join.aggregates
     )
-
-
-def list_search_keys(join: Join) -> list[Expression]:
-    """Return the expressions of the right rows by which a search may have to sort them."""
-    names, parts = get_output_names(join.right), split_connective("and", join.condition)
-    keys = (
-        _find_key(part, names)
-        for part in parts
-        if isinstance(part, Operation) and get_column_names(part) & names
-        if not get_column_names(part) <= names
-    )
-    return list(dict.fromkeys(filter(None, keys)))
-
-
-def has_ranked_pairs(join: Join, is_sorted: Callable[[Expression], bool]) -> bool:
-    """Return whether searches find the pair of any rank. is_sorted tests a right key."""
-    names, excluded_count = get_output_names(join.right), 0
-    for part in split_connective("and", join.condition):
-        part_names = get_column_names(part)
-        if part_names <= names or part_names.isdisjoint(names):
-            continue
-        if not isinstance(part, Operation) or not (key := _find_key(part, names)):
-            return False
-        if part.operator != "equal" and not is_sorted(key):
-            return False
-        if part.operator == "not_equal":
-            excluded_count += 1
-            if key not in part.arguments:
-                return False
-    return excluded_count <= 1
 
 
 def _is_answered(condition: Expression | None, names: set[str], function: str) -> bool:

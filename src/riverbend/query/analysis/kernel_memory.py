@@ -1,8 +1,7 @@
-"""Bounds the memory that the kernels need, which decides between them and DuckDB.
+"""The nominal memory of a plan: a vector for each expression, and the lookup tables.
 
-The kernels hold a vector for each expression over all rows of a block, and a block is at least one
-patient. DuckDB evaluates expressions on 2,048 rows at a time, so it executes the widest plans. The
-factors are measured by tests/query/test_sql_memory.py.
+It decides the row limits, which are part of approved releases, so its factors must not change. It
+also bounds the lookup tables of a compiled scan, as tests/privacy/test_table_memory.py measures.
 """
 
 from collections.abc import Iterator, Sequence
@@ -29,7 +28,6 @@ from riverbend.query import limits
 from riverbend.query.analysis.cardinality import CardinalityAnalysis, evaluate_bound
 from riverbend.query.analysis.constant_matches import count_constant_matches
 from riverbend.query.analysis.inference import DomainInference
-from riverbend.query.analysis.join_search import is_searched
 from riverbend.query.analysis.lookup_tables import LookupTables
 from riverbend.query.analysis.text_lengths import TextLengthCheck
 from riverbend.query.analysis.text_tables import discards_text_tables
@@ -39,8 +37,6 @@ from riverbend.query.rewriting import list_expressions
 _VALUE_BYTES = {"boolean": 1, "date": 4}
 # The row indexes, offsets and permutations of a join, a group, a window or the bound.
 _OPERATOR_BYTES = 24
-# A search holds this many such sets of indexes for each input row.
-_SEARCH_COPY_COUNT = 2
 # The group numbers and the row counts of L2 clipping.
 _CLIPPING_BYTES = 64
 _TEXT_OBJECT_BYTES = 80
@@ -49,10 +45,12 @@ _CHARACTER_BYTES = 4
 _ENTRY_BYTES = 3
 # The indexes from which a join lists the constant rows that each stored text matches.
 _MATCH_BYTES = 24
+# The least memory in which DuckDB holds and scans the rows of a statement.
+_STATEMENT_BYTES = 256 << 20
 
 
 class KernelMemory:
-    """The bytes that the kernels may need for the largest patient, and for one stored row."""
+    """The nominal bytes of the largest patient, and those of the largest dictionaries."""
 
     def __init__(
         self,
@@ -61,23 +59,12 @@ class KernelMemory:
         texts: TextLengthCheck,
         inference: DomainInference,
         max_row_count: int = limits.MAX_PATIENT_ROW_COUNT,
-        max_relation_rows: int = limits.MAX_PATIENT_RELATION_ROWS,
-        ranked_indexes: Sequence[int] = (),
     ) -> None:
-        """The aggregations at ranked_indexes list only max_rows pairs of their bounded join."""
-        self._max_relation_rows = max_relation_rows
-        # The part of patient_bytes that is in vectors, and not in text objects.
-        self.vector_bytes = 0
         self._max_row_count = max_row_count
         self._cardinalities = cardinalities
         self._texts = texts
         self._inference = inference
         self._row_counts: dict[int, int] = {}
-        self._ranked_ids = set()
-        for index in ranked_indexes:
-            if join := aggregations[index].find_bounded_join():
-                self._ranked_ids.add(id(join))
-                self._row_counts[id(join)] = aggregations[index].max_rows
         steps = list(map(self._list_steps, aggregations))
         # A patient past max_row_count is still read, and her texts are in the lookup tables.
         min_count = limits.MAX_PATIENT_ROW_COUNT * (max_row_count < limits.MAX_PATIENT_ROW_COUNT)
@@ -87,7 +74,6 @@ class KernelMemory:
         # Without a limit, the rows of her joins take more than these lists.
         match_bytes = _MATCH_BYTES * sum(map(_count_text_matches, aggregations))
         self.patient_bytes += min_count * match_bytes
-        self.row_bytes = max(sum(size for _, size in item) for item in steps)
         tables = [item for aggregation in aggregations for item in self._list_tables(aggregation)]
         # _list_steps covers a table with one entry for each of MAX_PATIENT_ROW_COUNT texts.
         self._own_table_bytes = limits.MAX_PATIENT_ROW_COUNT * sum(
@@ -99,15 +85,9 @@ class KernelMemory:
         # What the largest dictionaries need besides patient_bytes.
         self.table_bytes = self._own_table_bytes + other_text_count * text_bytes
 
-    def find_duckdb_reason(self) -> str | None:
-        """Return why DuckDB executes the plan, or None if the kernels do."""
-        byte_count = self.patient_bytes + self._own_table_bytes
-        if byte_count <= limits.MAX_PATIENT_BYTES:
-            return None
-        return (
-            f"its intermediate values could take {byte_count / 2**30:.1f} GiB for one "
-            f"patient, and the limit of the kernels is {limits.MAX_PATIENT_BYTES / 2**30:g} GiB"
-        )
+    def exceeds_limit(self) -> bool:
+        """Tell whether the plan gets the row limits of DuckDB, which streams its expressions."""
+        return self.patient_bytes + self._own_table_bytes > limits.MAX_PATIENT_BYTES
 
     def _list_tables(self, aggregation: Aggregation) -> Iterator[tuple[int, int]]:
         """Yield each function's table entries for one stored text, and the bytes of an entry."""
@@ -142,7 +122,6 @@ class KernelMemory:
             item for item in walk_relation(aggregation.input) if not isinstance(item, Values)
         ]
         steps, text_calls = [(parts[0][1], _CLIPPING_BYTES)] if aggregation.max_norm else [], []
-        vector_bytes = sum(count * size for count, size in steps)
         for part, row_count in (
             *parts,
             *((item, self._count_held_rows(item)) for item in relations),
@@ -152,13 +131,11 @@ class KernelMemory:
             byte_count = sum(_VALUE_BYTES.get(node.type.kind, 8) for node in vectors)
             byte_count += _OPERATOR_BYTES * (not isinstance(part, Filter | Project))
             steps.append((row_count, byte_count))
-            vector_bytes += self._count_reserved_rows(part, row_count) * byte_count
             text_calls += [
                 (row_count, node)
                 for node in vectors
                 if isinstance(node, Call) and node.type == TEXT
             ]
-        self.vector_bytes = max(self.vector_bytes, vector_bytes)
         # If every text is a function of one stored text, they are all tables over dictionaries.
         has_only_tables = all(_reads_one_text(call) for _, call in text_calls)
         for row_count, call in text_calls:
@@ -179,7 +156,7 @@ class KernelMemory:
             self._row_counts[id(relation)] = min(
                 evaluate_bound(bound, self._max_row_count),
                 sum(counts) if counts else bound,
-                self._max_relation_rows,
+                limits.MAX_PATIENT_RELATION_ROWS,
             )
         return self._row_counts[id(relation)]
 
@@ -188,20 +165,6 @@ class KernelMemory:
         if isinstance(relation, Join):
             counts.append(min(counts[0] * counts[1], limits.MAX_LISTED_PAIRS))
         return max([self._count_rows(relation), *counts])
-
-    def _count_reserved_rows(self, part: Aggregation | Relation, held_row_count: int) -> int:
-        """Return held_row_count, without the pairs that a searched join never lists.
-
-        patient_bytes still counts those, since it decides the row limits of approved releases.
-        """
-        if not isinstance(part, Join) or isinstance(part.right, Values):
-            return held_row_count
-        input_count = sum(map(self._count_rows, get_inputs(part)))
-        if id(part) in self._ranked_ids:
-            return 2 * _SEARCH_COPY_COUNT * (input_count + self._count_rows(part))
-        if not is_searched(part):
-            return held_row_count
-        return min(held_row_count, _SEARCH_COPY_COUNT * input_count * max(len(part.aggregates), 1))
 
     def _measure_text(self, expression: Expression) -> int:
         if expression.type != TEXT:
@@ -228,9 +191,8 @@ def _reads_one_text(call: Call) -> bool:
 
 def bound_duckdb_bytes(aggregations: Sequence[Aggregation], max_row_count: int) -> int:
     """Return what DuckDB needs for a patient with max_row_count rows, or with any other limit."""
-    byte_counts = (
-        sum(item * max_row_count**degree for degree, item in enumerate(coefficients))
-        for coefficients in (aggregation.byte_coefficients for aggregation in aggregations)
+    byte_count = max(
+        item.scratch_bytes + sum(x * max_row_count**i for i, x in enumerate(item.byte_coefficients))
+        for item in aggregations
     )
-    # With less, a worker would have no room for intermediate results and a decoded segment.
-    return min(max(limits.MAX_PATIENT_BYTES // 2, *byte_counts), limits.MAX_PATIENT_BYTES)
+    return min(_STATEMENT_BYTES + byte_count, limits.MAX_PATIENT_BYTES)

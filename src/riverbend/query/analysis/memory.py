@@ -75,6 +75,8 @@ class MemoryAnalysis:
         # The bytes of the intermediate results of all expressions: for one row, and for all rows.
         self._scratch_row_bytes = self._scratch_bytes = 0
         self._expression_bytes = 0
+        # The vectors that compute_patient_bytes has omitted.
+        self.omitted_bytes = 0
         # The characters, bytes and scratch bytes of each expression that has been measured.
         self._measurements: dict[Expression, tuple[int, int, int]] = {}
 
@@ -92,8 +94,9 @@ class MemoryAnalysis:
         copy_count = 1 + sum(
             len(item.inputs) - 1 for item in relations if isinstance(item, UnionAll)
         )
-        if self._scratch_row_bytes * copy_count * _VECTOR_LENGTH > limits.MAX_SCRATCH_BYTES:
-            byte_count += self._scratch_bytes
+        self.omitted_bytes = self._scratch_row_bytes * copy_count * _VECTOR_LENGTH
+        if self.omitted_bytes > limits.MAX_SCRATCH_BYTES:
+            byte_count, self.omitted_bytes = byte_count + self._scratch_bytes, 0
         return byte_count
 
     def _count_rows(self, relation: Relation) -> int:

@@ -101,8 +101,12 @@ def add_row_limits(
     def estimate_bytes(row_counts: RowCounts) -> int:
         return MemoryAnalysis(aggregation, row_counts, texts).compute_patient_bytes()
 
-    root, patient_bytes = aggregation.input, estimate_bytes(cardinalities)
-    aggregation = replace(aggregation, byte_coefficients=list_coefficients(patient_bytes))
+    memory = MemoryAnalysis(aggregation, cardinalities, texts)
+    root, patient_bytes = aggregation.input, memory.compute_patient_bytes()
+    coefficients = list_coefficients(patient_bytes)
+    aggregation = replace(
+        aggregation, byte_coefficients=coefficients, scratch_bytes=memory.omitted_bytes
+    )
     max_row_product = cardinalities.compute_max_stored_rows(root, patient_bytes)
     limits_pairs = cost_class.endswith("_pairs")
     if max_row_product >= limits.MAX_PATIENT_ROW_COUNT and not limits_pairs:
@@ -129,6 +133,19 @@ def add_row_limits(
             key=lambda count: max((evaluate_bound(bound, count) for bound in bounds), default=0),
         ),
     )
+
+
+def add_pair_counts(
+    aggregation: Aggregation, cardinalities: CardinalityAnalysis, max_stored_rows: int
+) -> Aggregation:
+    """Return `aggregation` with its max_pair_counts. They leave no patient out."""
+    bounds = (
+        math.prod(map(cardinalities.count_rows, get_inputs(node)))
+        for node in walk_relation(aggregation.input)
+        if isinstance(node, Join)
+    )
+    counts = (min(evaluate_bound(bound, max_stored_rows), 2**62) for bound in bounds)
+    return replace(aggregation, max_pair_counts=tuple(counts))
 
 
 def _find_join_limits(

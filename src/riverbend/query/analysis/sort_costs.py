@@ -84,12 +84,6 @@ class SortCosts:
         """Tell whether each patient's rows of relation ascend in value."""
         return self._find_role(value, relation) == "order"
 
-    def estimate_search_time(self, keys: Sequence[Expression], source: Relation) -> int:
-        """Return the time of the sort that a join's search of source by keys needs."""
-        return self._estimate_sort_time(
-            [key for key in keys if not self.is_sorted(key, source)], source
-        )
-
     def _is_rank(self, value: Expression, source: Relation) -> bool:
         """Tell whether value is the only ranked identifier, whose codes are few."""
         columns = (column for table in self._schema.list_tables() for column in table.columns)

@@ -179,6 +179,14 @@ def _render_operation(operation: Operation, arguments: list[str]) -> str:
             return _render_rounded_product(*arguments)
         case "cast":
             return _render_cast(arguments[0], operation.arguments[0].type, operation.type)
+    # These cause no exception, for each of which TRY would take 10 microseconds or more.
+    if operator in ("integer_divide", "modulo"):
+        arguments[1] = f"nullif({arguments[1]}, 0)"
+    elif operation.type.kind == "date" and not isinstance(operation.arguments[1], Constant):
+        # Any larger distance leaves the years 1 to 9999.
+        limit = 120_000 if operator == "add_months" else 3_700_000
+        template = f"(CASE WHEN {{0}} BETWEEN {-limit} AND {limit} THEN {{0}} END)"
+        arguments[1] = _repeat_argument(template, arguments[1])
     if operation.type.kind == "date" and operator != "add_months":
         arguments[1] = f"({arguments[1]})::INTEGER"
     return _make_total(_PARTIAL_TEMPLATES[operator].format(*arguments), operation.type)

@@ -115,7 +115,9 @@ class AggregationCompiler:
     def _create_compiler(self, admitted: Mask, limit_count: int) -> RelationCompiler:
         """The patients in admitted are within the first limit_count row limits."""
         limits = list(self._aggregation.resolve_row_limits())[:limit_count]
-        pair_limits = {(id(x[0]), id(x[1])): limit for x, limit in limits if x[1:]}
+        pair_limits = self._aggregation.resolve_pair_counts()
+        for key, limit in (((id(x[0]), id(x[1])), limit) for x, limit in limits if x[1:]):
+            pair_limits[key] = min(limit, pair_limits.get(key, limit))
         row_limits = {id(inputs[0]): limit for inputs, limit in limits if not inputs[1:]}
         return RelationCompiler(partial(self._reader.scan_rows, admitted, row_limits), pair_limits)
 

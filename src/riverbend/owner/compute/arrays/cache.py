@@ -113,7 +113,6 @@ class ArrayCache:
         self._load_tasks: set[asyncio.Task[None]] = set()
         self._has_chunks = asyncio.Event()
         self._kept_chunks = KeptChunks(config.verification_directory)
-        self._prefers_tiles = config.compiled_scans
         snapshots.on_start = self._restore_selections
 
     def get_capacity(self) -> tasks.ArrayCapacity:
@@ -127,11 +126,11 @@ class ArrayCache:
             return {}
         groups = list_chunk_groups(self._snapshots.get_manifest(snapshot_id).schema)
         numbers = self._selections[cache_id].array_groups
-        # Otherwise the interpreter's arrays would stay selected beside the tiles after an upgrade.
+        # Otherwise stored arrays would stay selected beside the tiles after an upgrade.
         return {
             number: group
             for number, group in enumerate(groups)
-            if number in numbers and (group.layout_number is not None) == self._prefers_tiles
+            if number in numbers and group.layout_number is not None
         }
 
     def list_warnings(self) -> list[str]:
@@ -272,6 +271,9 @@ class ArrayCache:
     async def _preload_chunks(self) -> None:
         async def preload_segments(segments: Iterator[list[ChunkKey]], may_evict: bool) -> None:
             for keys in segments:
+                # Otherwise each new plan would start another derivation of the same segment.
+                if pending := [x for key in keys if (x := self._loads.get(key)) and not x.done()]:
+                    await asyncio.wait(pending)
                 if self._snapshots.has_snapshot(tasks.get_snapshot_id(keys[0][0])):
                     loads = self._add_chunks([key for key in keys if key not in self._loads])
                     if may_evict:

@@ -8,7 +8,6 @@ import weakref
 from collections.abc import Callable
 from typing import NamedTuple
 
-from riverbend.engine.operators.storage import get_storage
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.arrays.load_padding import create_mapping_padding
 from riverbend.storage.array_groups import ArrayGroup, count_nominal_bytes
@@ -68,19 +67,14 @@ class WorkerChunks:
     def _apply_changes(self) -> int:
         """Return the nominal size of the changes."""
         groups = collections.defaultdict[tuple[Snapshot, int], list[ArrayGroup]](list)
-        try:
-            for key, descriptor in list(self._changes.items()):
-                if chunk := self._mapped_chunks.pop(key, None):
-                    chunk.detach_arrays()
-                    groups[chunk.snapshot, key[1]].append(chunk.group)
-                if descriptor is not None:
-                    chunk = self._mapped_chunks[key] = self._map_chunk(key, descriptor)
-                    groups[chunk.snapshot, key[1]].append(chunk.group)
-                self._discard_changes([key])
-        finally:
-            for (snapshot, index), items in groups.items():
-                if any(group.layout_number is None for group in items):
-                    get_storage(snapshot).reopen_segment(snapshot, index)
+        for key, descriptor in list(self._changes.items()):
+            if chunk := self._mapped_chunks.pop(key, None):
+                chunk.detach_arrays()
+                groups[chunk.snapshot, key[1]].append(chunk.group)
+            if descriptor is not None:
+                chunk = self._mapped_chunks[key] = self._map_chunk(key, descriptor)
+                groups[chunk.snapshot, key[1]].append(chunk.group)
+            self._discard_changes([key])
         self.mapped_bytes = count_nominal_bytes(item.group for item in self._mapped_chunks.values())
         return sum(map(count_nominal_bytes, groups.values()))
 

@@ -1,4 +1,4 @@
-"""The plan's functions of doubles on NumPy arrays, also in an installation without kernels."""
+"""The plan's functions of doubles on NumPy arrays."""
 
 import math
 from collections.abc import Callable
@@ -8,13 +8,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from riverbend.system.installation import has_kernels
-
 _Doubles = NDArray[Any]
 
 
 def _wrap_math_function(function: Callable[..., float]) -> Callable[..., _Doubles]:
-    """The math module calls the C library, like the kernel. NumPy can differ in the last bit."""
+    """The math module calls the C library, like DuckDB. NumPy can differ in the last bit."""
 
     def call_function(*values: float) -> float:
         try:
@@ -41,7 +39,7 @@ def _round_product(values: _Doubles, factors: _Doubles) -> _Doubles:
     return results
 
 
-PORTABLE_FUNCTIONS: dict[str, Callable[..., _Doubles]] = {
+DOUBLE_FUNCTIONS: dict[str, Callable[..., _Doubles]] = {
     "add": np.add,
     "subtract": np.subtract,
     "multiply": np.multiply,
@@ -62,17 +60,8 @@ PORTABLE_FUNCTIONS: dict[str, Callable[..., _Doubles]] = {
 _UNCHECKED_FUNCTIONS = ("abs", "floor", "ceil", "round", "sqrt")
 
 
-def apply_portable_function(name: str, *arguments: _Doubles) -> _Doubles:
-    """Return what vectors.apply_double_function returns, bit for bit, without the kernels."""
-    with np.errstate(all="ignore"):
-        results = PORTABLE_FUNCTIONS[name](*np.broadcast_arrays(*arguments))
-    return results if name in _UNCHECKED_FUNCTIONS else np.where(np.isinf(results), np.nan, results)
-
-
 def apply_double_function(name: str, *arguments: _Doubles) -> _Doubles:
-    """Apply a function with the kernel, whose time the cost model bounds, if it is installed."""
-    if not has_kernels():
-        return apply_portable_function(name, *arguments)
-    from riverbend.engine import vectors
-
-    return vectors.apply_double_function(name, *arguments)
+    """Apply one of DOUBLE_FUNCTIONS to arrays of any shape. An overflow gives NaN."""
+    with np.errstate(all="ignore"):
+        results = DOUBLE_FUNCTIONS[name](*np.broadcast_arrays(*arguments))
+    return results if name in _UNCHECKED_FUNCTIONS else np.where(np.isinf(results), np.nan, results)

@@ -1,1 +1,0 @@
-"""The relational operators, which process one block of patients at a time."""

@@ -1,1 +1,0 @@
-"""Binds scalar expressions to kernel calls over order-preserving codes."""
