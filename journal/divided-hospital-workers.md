@@ -39,3 +39,7 @@ They add 90 processes and about 3 GB.
 
 A small cluster has the same limit without any division. 120 `omop` runs on three hospitals of 0.7 million rows took 7.2 s: each hospital had 0.3 CPU s of scans, 17 s of
 padding and three workers. One plan with a margin of 0.45 s caused half of that. More workers there would raise the memory of every idle demo node.
+
+## With rounds
+
+A [round](scan-rounds.md) pads its whole node once, so further workers no longer overlap margins. They only divide scans further, plan every statistic again and raise the number of concurrent loads. They were removed.

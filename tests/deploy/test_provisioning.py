@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from riverbend.deploy import provisioning
 from riverbend.deploy.addresses import choose_addresses
 from riverbend.deploy.local.cluster import LocalCluster
-from riverbend.deploy.provisioning import ClusterSettings, plan_data_memory, plan_worker_counts
+from riverbend.deploy.provisioning import ClusterSettings, plan_worker_counts
 from riverbend.engine.synthetic import create_synthetic_snapshot, generate_batches, split_row_counts
 from riverbend.protocol.schema import load_default_schema
 from riverbend.storage.snapshot import open_snapshot
@@ -36,18 +36,6 @@ def test_workers_follow_the_rows():
     assert (by_size[0], by_size[-1]) == (1, 5)
     small_counts = plan_worker_counts(ClusterSettings(hospital_count=2), [100, 9000], core_count=32)
     assert set(small_counts.values()) == {1}
-
-
-def test_only_hospitals_that_divide_their_segments_get_workers_for_margins():
-    settings = ClusterSettings(hospital_count=40)
-    row_counts = sorted(split_row_counts(1_200_000_000, 40, seed=0))
-    undivided, divided = (
-        plan_worker_counts(settings, row_counts, 32, plan_data_memory(settings, row_counts, size))
-        for size in (512 << 30, 125 << 30)
-    )
-    assert undivided == plan_worker_counts(settings, row_counts, 32)
-    added_counts = [divided[name] - undivided[name] for name in settings.get_hospital_names()]
-    assert added_counts == sorted(added_counts) and set(added_counts) == {0, 3}
 
 
 def test_nodes_hold_their_segments_of_a_snapshot_with_more_than_its_rows_need(

@@ -42,9 +42,6 @@ DATA_OWNERS_PER_HOSPITAL = 2
 # More workers than cores, because a worker serves only its own hospital, and is idle while its
 # scan is padded.
 _WORKERS_PER_CORE = 4
-# If the replicas divide a hospital's segments, every run's margin occupies a worker of each, so
-# each gets this many more. See journal/divided-hospital-workers.md.
-_MARGIN_WORKER_COUNT = 3
 # A replica with fewer rows per worker gains less from a further worker than it costs in memory.
 _MIN_ROWS_PER_WORKER = 2_000_000
 _MAX_GATEWAY_COUNT = 2
@@ -217,21 +214,14 @@ def plan_node_sizes(
 ) -> dict[str, NodeSize]:
     """Return the size of each group's nodes on this machine. By default, segments are full."""
     data_bytes = plan_data_memory(settings, row_counts, read_memory_bytes(), segment_counts)
-    counts = plan_worker_counts(settings, row_counts, count_cores(), data_bytes, segment_counts)
+    counts = plan_worker_counts(settings, row_counts, count_cores())
     return {group: NodeSize(count, data_bytes.get(group, 0)) for group, count in counts.items()}
 
 
 def plan_worker_counts(
-    settings: ClusterSettings,
-    row_counts: list[int],
-    core_count: int,
-    data_bytes: dict[str, int] | None = None,
-    segment_counts: list[int] | None = None,
+    settings: ClusterSettings, row_counts: list[int], core_count: int
 ) -> dict[str, int]:
-    """Return worker_count for the nodes of each group, when all share core_count cores.
-
-    data_bytes is the result of plan_data_memory. Without it, every node holds all its segments.
-    """
+    """Return worker_count for the nodes of each group, when all share core_count cores."""
     gateway_count = min(
         _MAX_GATEWAY_COUNT,
         core_count // _CORES_PER_GATEWAY,
@@ -239,11 +229,8 @@ def plan_worker_counts(
     )
     worker_counts = {HUB_GROUP: max(1, gateway_count)}
     workers_per_row = _WORKERS_PER_CORE * core_count / max(1, sum(row_counts))
-    segment_bytes = count_segment_bytes(settings.schema)
-    for row_count, hospital, segment_count in _list_hospitals(settings, row_counts, segment_counts):
+    for row_count, hospital in zip(row_counts, settings.get_hospital_names(), strict=True):
         share = round(workers_per_row * row_count / settings.replica_count)
-        if data_bytes and data_bytes[hospital] < segment_count * segment_bytes:
-            share += _MARGIN_WORKER_COUNT
         worker_counts[hospital] = max(1, min(share, math.ceil(row_count / _MIN_ROWS_PER_WORKER)))
     return worker_counts
 
