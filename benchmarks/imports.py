@@ -2,6 +2,7 @@
 
 Each step is a whole process. The input is generated beforehand, and is in the page cache if it
 fits. Its rows are in date order within each 8 million, so a patient's rows are far apart.
+The step postgresql replaces the table benchmark_visits of the database in RIVERBEND_SOURCE.
 """
 
 import argparse
@@ -42,6 +43,14 @@ import sys
 from riverbend.importing.importer import import_files
 from riverbend.protocol.schema import load_default_schema
 import_files(sys.argv[1:2], load_default_schema(), sys.argv[2])
+"""
+_POSTGRESQL_SCRIPT = """
+import os, sys
+from riverbend.importing.importer import import_files
+from riverbend.importing.postgresql import DatabaseSource
+from riverbend.protocol.schema import load_default_schema
+source = DatabaseSource(os.environ["RIVERBEND_SOURCE"], {"visits": "benchmark_visits"})
+import_files(source, load_default_schema(), sys.argv[2])
 """
 _DUCKDB_SCRIPT = """
 import os, sys, duckdb
@@ -84,6 +93,24 @@ def write_part(directory: Path, file_format: str, row_count: int, seed: int) -> 
     order = np.argsort(rows["admit_date"].to_numpy().astype(np.int16), kind="stable")
     write_rows(rows.combine_chunks().take(order), directory / f"{seed}.{file_format}")
     return compute_checksums(rows)
+
+
+def load_database(directory: Path, file_format: str) -> None:
+    """Put the rows of the input files into PostgreSQL, with numeric columns for decimals."""
+    from adbc_driver_postgresql import dbapi
+
+    types = next(iter(generate_batches(load_default_schema(), 1, 0))).schema
+    query = ", ".join(
+        f"{item.name}::DECIMAL({item.type.precision}, {item.type.scale}) AS {item.name}"
+        if pa.types.is_decimal(item.type)
+        else item.name
+        for item in types
+    )
+    with dbapi.connect(os.environ["RIVERBEND_SOURCE"], autocommit=True) as connection:
+        rows = duckdb.sql(f"SELECT {query} FROM '{directory}/*.{file_format}'").to_arrow_reader()
+        with connection.cursor() as cursor:
+            cursor.adbc_ingest("benchmark_visits", rows, mode="replace")
+            cursor.executescript("VACUUM ANALYZE benchmark_visits")
 
 
 def check_segment(path: Path, index: int) -> tuple[int, ...]:
@@ -140,19 +167,22 @@ def measure_format(arguments: argparse.Namespace, file_format: str, directory: P
     ]
     seeds = range(arguments.seed, arguments.seed + len(sizes))
     checksums = expected = sum_checksums(partial(write_part, directory, file_format), sizes, seeds)
+    if "postgresql" in arguments.steps:
+        load_database(directory, file_format)
     all_cores = os.sched_getaffinity(0)
     usages: dict[str, list[Usage]] = {step: [] for step in arguments.steps}
     for repetition, step in itertools.product(range(arguments.repeats), arguments.steps):
         with tempfile.TemporaryDirectory() as output:
             os.sched_setaffinity(0, sorted(all_cores)[: arguments.cores])
-            script = _DUCKDB_SCRIPT if step == "duckdb" else _SNAPSHOT_SCRIPT
+            scripts = {"duckdb": _DUCKDB_SCRIPT, "postgresql": _POSTGRESQL_SCRIPT}
+            script = scripts.get(step, _SNAPSHOT_SCRIPT)
             usages[step].append(
                 measure_publication(directory, Path(output))
                 if step == "replicas"
                 else measure_process(["-c", script, directory, output, file_format])
             )
             os.sched_setaffinity(0, all_cores)
-            if step == "snapshot" and not repetition:
+            if step in ("snapshot", "postgresql") and not repetition and checksums == expected:
                 (path,) = Path(output).iterdir()
                 indexes = range(len(open_snapshot(path).segments))
                 checksums = sum_checksums(partial(check_segment, path), indexes)
@@ -177,7 +207,7 @@ def main(argument_list: Sequence[str] | None = None) -> int:
     parser.add_argument("--cores", type=options.parse_count, default=8)
     parser.add_argument("--repeats", type=options.parse_count, default=3)
     parser.add_argument("--formats", nargs="+", choices=formats, default=formats)
-    parser.add_argument("--steps", nargs="+", choices=steps, default=steps)
+    parser.add_argument("--steps", nargs="+", choices=[*steps, "postgresql"], default=steps)
     parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args(argument_list)
     print(describe_hardware(Path(tempfile.gettempdir())))

@@ -36,6 +36,8 @@ class AuditedDebit:
     is_transferred: bool = False
     # Whether a lost history of the hub may have accepted its partial.
     is_verdict_lost: bool = False
+    # The UTC day of its record.
+    day: int = 0
 
 
 def compute_question(entry: DebitEntry, shared_code_digest: bytes) -> bytes:

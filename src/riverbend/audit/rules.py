@@ -61,6 +61,7 @@ class RunLimits(NamedTuple):
     is_gaussian: bool
     # No bytes unless the request is shared.
     shared_code_digest: bytes
+    reuse_days: int
 
 
 def read_limits(request: RequestDocument) -> RunLimits:
@@ -81,6 +82,7 @@ def read_limits(request: RequestDocument) -> RunLimits:
         hashlib.sha256(encode((draft.statistic, request.release))).digest()
         if draft.shared
         else b"",
+        draft.reuse_days or 0,
     )
 
 
@@ -162,7 +164,11 @@ class LedgerRules:
         self._data_owners: dict[str, ledger.DataOwnerEntry] = {}
         # The data owners who have not been listed again since the last loss.
         self._doubtful_names: set[str] = set()
-        self._publications: set[tuple[str, str]] = set()
+        # The position by dataset and publication id.
+        self._publications: dict[tuple[str, str], int] = {}
+        # By dataset: the id of its last import, and the position of its last exclusion list.
+        self._current_publication_ids: dict[str, str] = {}
+        self._exclusion_positions: dict[str, int] = {}
         self._request_states = collections.defaultdict[tuple[str, str], _RequestState](
             _RequestState
         )
@@ -190,7 +196,10 @@ class LedgerRules:
                 self._data_owners[entry.name] = entry
                 self._doubtful_names.discard(entry.name)
             case ledger.PublicationEntry():
-                self._publications.add((entry.dataset, entry.publication_id))
+                self._publications[entry.dataset, entry.publication_id] = record.position
+                self._current_publication_ids[entry.dataset] = entry.publication_id
+            case ledger.ExclusionListEntry():
+                self._exclusion_positions[entry.dataset] = record.position
             case ledger.YearEntry():
                 self._check_year(entry, record.recorded_at)
             case ledger.ClockEntry():
@@ -423,6 +432,7 @@ class LedgerRules:
         if not record.is_recovered:
             self._check_permission(entry, state)
             self._check_sources(entry, question)
+            self._check_replaced_import(entry, state)
             self._check_charge(entry, state, budget)
             self._check_pace(entry, state, budget)
             if source := self._debits.get(entry.options.reserved_run_id):
@@ -453,6 +463,7 @@ class LedgerRules:
             question,
             draw_digest,
             stored_draw,
+            day=record.recorded_at // pacing.MILLISECONDS_PER_DAY,
         )
         source = None if record.is_recovered else self._debits.get(entry.options.reserved_run_id)
         debit.is_verdict_lost = bool(source and source.is_verdict_lost)
@@ -538,6 +549,24 @@ class LedgerRules:
                 is_approved and not request.block_position,
                 f"the debit uses run {run_id}, whose request was no longer approved",
             )
+
+    def _check_replaced_import(self, entry: ledger.DebitEntry, state: _RequestState) -> None:
+        """Only reuse_days lets a debit use the values of an import that has been replaced."""
+        is_current = entry.publication_id == self._current_publication_ids[entry.dataset]
+        if is_current or not entry.options.run_epsilon:
+            return
+        assert state.limits
+        reuse_days, sources = state.limits.reuse_days, entry.options.reused_run_ids
+        is_recent = all(self._day - self._debits[key].day < reuse_days for key in sources)
+        require_condition(
+            reuse_days and is_recent and not entry.epsilon,
+            "the debit uses values of a replaced import beyond the request's reuse_days",
+        )
+        position = self._publications[entry.dataset, entry.publication_id]
+        require_condition(
+            position > self._exclusion_positions.get(entry.dataset, 0),
+            "the debit uses values of a replaced import that precedes an exclusion of patients",
+        )
 
     def _check_round(self, run: ledger.DebitEntry, epsilons: list[int]) -> None:
         compute_id = functools.partial(compute_run_id, run.researcher, run.request_id)

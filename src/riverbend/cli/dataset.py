@@ -55,8 +55,9 @@ def list_datasets(profile: Path, output_format: OutputFormat) -> None:
         schema = (
             {"columns": tabulate_columns(dataset.schema).rows} if output_format == "json" else {}
         )
-        rows.append(row | budget | schema)
+        rows.append(row | budget | {"data_date": dataset.data_date} | schema)
     columns = ["name", "table", "year", "accountant", "limit", "spent", "remaining"]
+    columns += ["data_date"] if any(dataset.data_date for dataset in datasets) else []
     print_rows(rows, columns, output_format)
 
 

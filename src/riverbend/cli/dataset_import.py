@@ -1,4 +1,4 @@
-"""`riverbend dataset import`: from a hospital's files to a published snapshot."""
+"""`riverbend dataset import`: from a hospital's files or database to a published snapshot."""
 
 import contextlib
 import functools
@@ -18,6 +18,7 @@ from riverbend.cli.options import (
     optional_profile_option,
 )
 from riverbend.cli.output import OutputFormat, print_note, print_record, print_text, show_progress
+from riverbend.client.data_dates import parse_data_through
 from riverbend.client.synchronous import Client
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.request_file import check_dataset_name
@@ -40,10 +41,10 @@ from riverbend.system.text import parse_assignments
 from riverbend.system.toml_files import find_file
 
 if TYPE_CHECKING:
-    from riverbend.importing.importer import ImportReport
+    from riverbend.importing.importer import ImportReport, Source
     from riverbend.importing.mapping import Mapping
 
-_PHASES = {"reading": "Reading bytes", "writing": "Writing rows"}
+_PHASES = {"copying": "Copying tables", "reading": "Reading bytes", "writing": "Writing rows"}
 
 
 @click.command("import", cls=Command)
@@ -51,8 +52,7 @@ _PHASES = {"reading": "Reading bytes", "writing": "Writing rows"}
     "paths",
     type=Path,
     nargs=-1,
-    required=True,
-    metavar="PATH...",
+    metavar="[PATH]...",
     help="CSV, compressed CSV or Parquet files, or directories of them: all of the rows.",
 )
 @optional_profile_option
@@ -66,6 +66,24 @@ _PHASES = {"reading": "Reading bytes", "writing": "Writing rows"}
     "schema_name",
     metavar="FILE",
     help="A file or a shipped schema's name. Default: the dataset's current one, or visits.",
+)
+@click.option(
+    "--source",
+    "source_url",
+    envvar="RIVERBEND_SOURCE",
+    show_envvar=True,
+    metavar="URL",
+    help="In place of files: postgresql://USER@HOST:PORT/DATABASE. Set PGPASSWORD or ~/.pgpass.",
+)
+@click.option(
+    "--source-table",
+    "source_tables",
+    multiple=True,
+    metavar="TABLE=SOURCE",
+    help="A table's or view's name in the database. Repeatable.",
+)
+@click.option(
+    "--data-through", metavar="DATE", help="The last day that the rows cover. Results show it."
 )
 @mapping_option
 @click.option(
@@ -102,6 +120,7 @@ _PHASES = {"reading": "Reading bytes", "writing": "Writing rows"}
 @click.option("--dry-run", is_flag=True, help="Check only; no profile.")
 @click.option("--allow-empty", is_flag=True, help="Publish files that have only a header.")
 @click.option("--allow-shrink", is_flag=True, help="Let a table lose over 20% of its rows.")
+@click.option("--allow-older", is_flag=True, help="Let the data date go back, or be removed.")
 @click.option(
     "--budget", default="10", metavar="EPSILON", help="Of the hospital's first dataset only."
 )
@@ -117,6 +136,9 @@ def import_dataset(
     profile: Path | None,
     dataset: str | None,
     schema_name: str | None,
+    source_url: str | None,
+    source_tables: Sequence[str],
+    data_through: str | None,
     mapping_name: str | None,
     columns: Sequence[str],
     delimiter: str | None,
@@ -130,16 +152,19 @@ def import_dataset(
     dry_run: bool,
     allow_empty: bool,
     allow_shrink: bool,
+    allow_older: bool,
     budget: str,
     work_directory: Path | None,
     output_format: OutputFormat,
 ) -> None:
-    """Replace a dataset's rows with those of the files, without downtime. No budget is reset."""
+    """Replace a dataset's rows from files or a database, without downtime. No budget is reset."""
     require_node_support("an import")
     from riverbend.importing.importer import import_files
     from riverbend.storage.snapshot import read_manifest
 
     parse_epsilon(budget, "budget", allow_zero=True)
+    data_date = parse_data_through(data_through)
+    source = _select_source(paths, source_url, source_tables)
     mapping = _load_mapping(
         mapping_name,
         columns,
@@ -171,12 +196,15 @@ def import_dataset(
             threshold_secret = client.get_threshold_secret(dataset)
         exclusion_list = None
         if client and _is_hospital_operator(client):
-            exclusion_list = client.get_exclusion_list(dataset or f"{client.group}/{schema.table}")
+            name = dataset or f"{client.group}/{schema.table}"
+            exclusion_list = client.get_exclusion_list(name)
+            if not allow_older:
+                client.check_data_through(name, data_date)
         if client and schema_name:
             name = dataset or f"{client.group}/{schema.table}"
             schema = _keep_settings(client, name, schema, _is_shipped_schema(schema_name))
         report = import_files(
-            paths,
+            source,
             schema,
             directory,
             mapping=mapping,
@@ -210,7 +238,14 @@ def import_dataset(
                 with contextlib.suppress(RiverbendError):
                     client.discard_snapshot(report.snapshot_id)
                 raise
-            client.publish_dataset(dataset, report.snapshot_id, budget, allow_shrink=allow_shrink)
+            client.publish_dataset(
+                dataset,
+                report.snapshot_id,
+                budget,
+                allow_shrink=allow_shrink,
+                data_through=data_date,
+                allow_older=allow_older,
+            )
             if not previous and not client.get_budget(dataset).limit:
                 report.notes.append(
                     f"{dataset} has a budget of 0 until a data owner sets one with "
@@ -223,6 +258,22 @@ def import_dataset(
                     "still has the same keys, bounds and types"
                 )
     _print_report(report, dataset, output_format)
+
+
+def _select_source(paths: Sequence[Path], url: str | None, tables: Sequence[str]) -> "Source":
+    from riverbend.importing.postgresql import DatabaseSource
+
+    # The message on a missing file would quote a URL's password.
+    has_url_path = any(str(path).startswith(("postgres:/", "postgresql:/")) for path in paths)
+    if bool(paths) == (url is not None) or has_url_path:
+        raise InvalidRequestError(
+            "pass either the PATH of each file, or --source URL or RIVERBEND_SOURCE"
+        )
+    if url is not None:
+        return DatabaseSource(url, parse_assignments(tables, "--source-table"))
+    if tables:
+        raise InvalidRequestError("--source-table needs --source URL")
+    return paths
 
 
 def _load_mapping(name: str | None, assignments: Sequence[str], **options: Any) -> "Mapping":

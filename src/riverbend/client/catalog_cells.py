@@ -26,6 +26,7 @@ from riverbend.aggregator.cutoffs import (
 from riverbend.aggregator.loss_bounds import list_loss_bounds
 from riverbend.aggregator.margins import compute_total_noises
 from riverbend.aggregator.totals import Totals
+from riverbend.client.data_dates import describe_data_dates
 from riverbend.client.models import Run
 from riverbend.client.result_table import ResultTable
 from riverbend.model.schema import Schema
@@ -86,6 +87,9 @@ class CatalogResult(ResultTable):
         self.state = derive_final_state(list(answers.values()))
         self.excluded = {owner: item for owner, item in answers.items() if item != DELIVERED}
         self.contributors = [owner for owner in answers if owner not in self.excluded]
+        self._publication_ids = {
+            name: cells.publication_ids.get(name, "") for name in self.contributors
+        }
         self._partials = {owner: cells.partials[owner] for owner in self.contributors}
         self._query = compile_cell_query(sql, self.request.release, cells.keys)
         self._reduction = CellReduction(self._query.release)
@@ -171,6 +175,7 @@ class CatalogResult(ResultTable):
             "Nothing was spent.",
             f"Contributors: {', '.join(self.contributors) or 'none'}",
             *self.caveats.list_exclusions(),
+            *describe_data_dates(self._publication_ids),
         ]
 
     def _repr_html_(self) -> str:

@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
+from riverbend.client.data_dates import describe_data_dates
 from riverbend.client.result import (
     DataVersion,
     Result,
@@ -216,6 +217,7 @@ class Fit:
             f"A whole fit has epsilon {self.epsilon:f}.",
             *self._charge_notices,
             f"Contributors: {', '.join(self.contributors) or 'none'}",
+            *describe_data_dates({k: v.publication_id for k, v in self.data_versions.items()}),
         ]
 
     def _repr_html_(self) -> str:

@@ -23,6 +23,7 @@ from riverbend.protocol import hub_calls, owner_calls
 from riverbend.protocol.budgets import BudgetStatus, Policy, ZcdpMove
 from riverbend.protocol.documents import RequestDocument, RunDocument, get_owner
 from riverbend.protocol.envelope import check_commitment, read_draws
+from riverbend.protocol.publication_ids import parse_data_date
 from riverbend.protocol.values import merge_draws
 from riverbend.views.blocks import Code, Fields, Section
 from riverbend.views.formatting import Table
@@ -378,6 +379,8 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True):
     owner: str
     schema: Schema
     budget: Budget
+    # The last day that its rows cover, if its operator has stated one.
+    data_date: datetime.date | None = None
 
     def _repr_html_(self) -> str:
         return render_notebook("", [tabulate_records([self]), tabulate_columns(self.schema)])
@@ -387,7 +390,13 @@ def build_dataset(status: hub_calls.DatasetStatus) -> Dataset:
     """Convert a dataset's units."""
     name = status.budget.dataset
     budget = build_budget(status.budget)
-    return Dataset(name=name, owner=get_owner(name), schema=status.schema, budget=budget)
+    return Dataset(
+        name=name,
+        owner=get_owner(name),
+        schema=status.schema,
+        budget=budget,
+        data_date=parse_data_date(status.publication_id),
+    )
 
 
 class Debit(msgspec.Struct, frozen=True, kw_only=True):

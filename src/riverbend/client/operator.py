@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import datetime
 import itertools
 import os
 from collections.abc import Callable, Mapping, Sequence
@@ -12,6 +13,7 @@ import msgspec
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from riverbend.client.changes import CONCURRENT_CHANGES_MESSAGE, MAX_ATTEMPT_COUNT, make_change
+from riverbend.client.data_dates import check_data_date, parse_data_through
 from riverbend.client.exclusions import ExclusionClient
 from riverbend.client.group_status import describe_group
 from riverbend.client.membership import change_membership
@@ -274,18 +276,38 @@ class OperatorClient(ExclusionClient):
                 )
             check_row_loss(dataset, current_counts, table_row_counts)
 
+    async def check_data_through(
+        self, dataset: str, data_through: datetime.date | str | None
+    ) -> None:
+        """Raise InvalidRequestError if an import with data_through would need allow_older."""
+        if publication := await self.call_hospital(GetPublication(dataset)):
+            check_data_date(dataset, publication.data_date, parse_data_through(data_through))
+
     async def publish_dataset(
-        self, dataset: str, snapshot_id: str, budget: Epsilon = 10, *, allow_shrink: bool = False
+        self,
+        dataset: str,
+        snapshot_id: str,
+        budget: Epsilon = 10,
+        *,
+        allow_shrink: bool = False,
+        data_through: datetime.date | str | None = None,
+        allow_older: bool = False,
     ) -> None:
         """Switch a dataset to an uploaded snapshot. budget applies only if the dataset is new.
 
-        Without allow_shrink, no table may lose more than 20% of its rows.
+        Without allow_shrink, no table may lose more than 20% of its rows. data_through is the
+        last day that the rows cover. Without allow_older, it cannot precede the current one.
         """
+        data_date = parse_data_through(data_through)
         check_dataset_name(dataset)
         units = parse_epsilon(budget, "budget", allow_zero=True)
         self._require_role("publish datasets", "operator")
 
-        async def check_shrinkage() -> None:
+        async def check_replacement() -> None:
+            if not allow_older:
+                await self.check_data_through(dataset, data_date)
+            if allow_shrink:
+                return
             row_counts = await self.call_hospital(GetRowCounts(snapshot_id))
             if row_counts is None:
                 raise UnavailableError(f"no reachable replica has snapshot {snapshot_id}")
@@ -293,8 +315,8 @@ class OperatorClient(ExclusionClient):
 
         await make_change(
             self.call_hospital,
-            lambda nonce: owner_calls.PublishDataset(nonce, dataset, snapshot_id, units),
-            None if allow_shrink else check_shrinkage,
+            lambda nonce: owner_calls.PublishDataset(nonce, dataset, snapshot_id, units, data_date),
+            check_replacement,
         )
 
     async def confirm_dataset(self, dataset: str) -> bool:

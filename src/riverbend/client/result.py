@@ -22,6 +22,7 @@ from riverbend.aggregator.cutoffs import (
 from riverbend.aggregator.loss_bounds import LossBound, list_loss_bounds
 from riverbend.aggregator.totals import Totals, add_partials
 from riverbend.aggregator.verification import verify_draws, verify_partial
+from riverbend.client.data_dates import describe_data_dates
 from riverbend.client.models import Run
 from riverbend.client.result_table import ResultTable
 from riverbend.model.epsilon import to_decimal
@@ -32,6 +33,7 @@ from riverbend.protocol.documents import RequestDocument, RunDocument
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.envelope import open_envelope, read_draws
 from riverbend.protocol.hub_calls import FINAL_RUN_STATES, RunStatus
+from riverbend.protocol.publication_ids import parse_data_date
 from riverbend.protocol.values import Draw, merge_draws
 from riverbend.transport.identity import Verifier
 from riverbend.views.blocks import Block, Fields
@@ -170,7 +172,9 @@ class Result(ResultTable):
         closure = status.closure and decode_closure(status.closure, status.run)
         publication_ids = zip(run.owners, (closure or status).publication_ids, strict=False)
         self.data_versions = {
-            owner: DataVersion(text) for owner, text in publication_ids if owner in draws
+            owner: DataVersion(text, parse_data_date(text))
+            for owner, text in publication_ids
+            if owner in draws
         }
         self.is_resumed = bool(closure and closure.is_resumed)
         self.columns = [column.name for column in request.release.columns]
@@ -286,12 +290,17 @@ class Result(ResultTable):
             f"{len(run.datasets)} hospitals contributed, each at epsilon {epsilon}.",
             f"Contributors: {', '.join(self.contributors) or 'none'}",
             *self.caveats.list_exclusions(),
+            *self.list_data_dates(),
             *self._list_charge_remarks(),
             *self.list_reuse_notices(),
             *self.list_resumption_notices(),
             *([self.accuracy.describe_outcome()] if self.accuracy else ()),
             *self.list_catalog_notices(),
         ]
+
+    def list_data_dates(self) -> list[str]:
+        """Return a sentence with each contributor's data date, if any has stated one."""
+        return describe_data_dates({k: v.publication_id for k, v in self.data_versions.items()})
 
     def _list_charge_remarks(self) -> list[str]:
         if self.accuracy and self.accuracy.run_ids[1:]:

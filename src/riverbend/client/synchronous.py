@@ -159,6 +159,7 @@ class Client:
     get_exclusion_list = _wrap_method(AsyncClient.get_exclusion_list)
     discard_snapshot = _wrap_method(AsyncClient.discard_snapshot)
     check_row_counts = _wrap_method(AsyncClient.check_row_counts)
+    check_data_through = _wrap_method(AsyncClient.check_data_through)
     publish_dataset = _wrap_method(AsyncClient.publish_dataset)
     confirm_dataset = _wrap_method(AsyncClient.confirm_dataset)
     list_snapshots = _wrap_method(AsyncClient.list_snapshots)

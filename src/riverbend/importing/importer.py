@@ -1,9 +1,9 @@
-"""Imports CSV and Parquet files: read, convert, validate, and write one snapshot."""
+"""Imports files or database tables: read, convert, validate, and write one snapshot."""
 
 import contextlib
 import functools
 import os
-from collections.abc import Callable, Generator, Iterable, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from secrets import token_hex
@@ -13,13 +13,14 @@ import msgspec
 import pyarrow as pa
 
 from riverbend.importing.exclusions import ExclusionFilter
-from riverbend.importing.files import list_table_files
+from riverbend.importing.files import DataFile, list_table_files
 from riverbend.importing.mapping import (
     Mapping,
     list_identifier_names,
     mark_verbatim_columns,
     validate_mapping,
 )
+from riverbend.importing.postgresql import DatabaseSource, copy_tables
 from riverbend.importing.rows import TableReader, has_table_columns
 from riverbend.importing.sources import MAX_PROBLEM_COUNT
 from riverbend.model.schema import Schema
@@ -39,6 +40,7 @@ from riverbend.system.text import format_count
 from riverbend.system.threads import ThreadPool
 
 ProgressCallback = Callable[[str, int, int], None]
+Source = Sequence[str | os.PathLike[str]] | DatabaseSource
 
 
 class ImportReport(msgspec.Struct, frozen=True):
@@ -55,7 +57,7 @@ class ImportReport(msgspec.Struct, frozen=True):
 
 
 def import_files(
-    paths: Sequence[str | os.PathLike[str]],
+    paths: Source,
     schema: Schema,
     output_directory: str | os.PathLike[str],
     *,
@@ -71,6 +73,7 @@ def import_files(
     """Write the rows of all paths to output_directory/<snapshot_id>.
 
     For several tables, paths is a directory with a file or subdirectory for each, or lists those.
+    A DatabaseSource in place of paths adds a first phase, "copying", in tables.
     An invalid row raises InvalidRequestError, unless on_invalid is "skip". A dry run does all the
     work and discards the snapshot. on_progress receives a phase with its completed and total
     amount: "reading" in bytes, then "writing" in rows. expected_rows is the source's row count, of
@@ -87,18 +90,7 @@ def import_files(
     if expected_rows is not None and (type(expected_rows) is not int or expected_rows < 0):
         raise InvalidRequestError(f"expected_rows is {expected_rows!r}, expected an integer from 0")
     report_progress = on_progress or (lambda phase, completed, total: None)
-    files, notes = list_table_files(
-        paths, schema, lambda file: has_table_columns(file, schema, mapping.select_table(schema))
-    )
-    if absent_names := [table.table for table in schema.tables if table.table not in files]:
-        notes.append(f"there is no file for {', '.join(absent_names)}, so the dataset lacks them")
-    schema = schema.select_tables(files)
-    readers = {
-        name: TableReader(files[name], table, mapping.select_table(table), on_invalid == "skip")
-        for name, table in ((table.table, table) for table in schema.list_tables())
-    }
-    total_byte_count = sum(reader.byte_count for reader in readers.values())
-    directory, read_byte_count, unread_names = Path(output_directory), 0, set(readers)
+    directory, read_byte_count = Path(output_directory), 0
 
     exclusions = None
     if exclusion_list and exclusion_list.tokens:
@@ -117,6 +109,20 @@ def import_files(
 
     try:
         with contextlib.ExitStack() as stack:
+            source = _open_source(paths, schema, mapping, directory, report_progress)
+            files, notes = stack.enter_context(source)
+            if names := ", ".join(item.table for item in schema.tables if item.table not in files):
+                kind = "table" if isinstance(paths, DatabaseSource) else "file"
+                notes.append(f"there is no {kind} for {names}, so the dataset lacks them")
+            schema, may_skip = schema.select_tables(files), on_invalid == "skip"
+            readers = {
+                item.table: TableReader(
+                    files[item.table], item, mapping.select_table(item), may_skip
+                )
+                for item in schema.list_tables()
+            }
+            total_byte_count = sum(reader.byte_count for reader in readers.values())
+            unread_names = set(readers)
             if dry_run:
                 directory = stack.enter_context(create_staging_directory(directory)) / "dry-run"
             pools = pools or stack.enter_context(open_writer_pools())
@@ -161,6 +167,29 @@ def import_files(
         notes,
         row_counts,
     )
+
+
+@contextlib.contextmanager
+def _open_source(
+    source: Source,
+    schema: Schema,
+    mapping: Mapping,
+    work_directory: Path,
+    on_progress: ProgressCallback,
+) -> Iterator[tuple[dict[str, list[DataFile]], list[str]]]:
+    """Yield the files of each table, and notes for the report."""
+    if not isinstance(source, DatabaseSource):
+        table_mapping = mapping.select_table(schema)
+        yield list_table_files(
+            source, schema, lambda file: has_table_columns(file, schema, table_mapping)
+        )
+        return
+    with create_staging_directory(work_directory) as directory:
+        try:
+            on_copy = functools.partial(on_progress, "copying")
+            yield copy_tables(source, schema, mapping, directory, on_copy), []
+        except InvalidRequestError as error:
+            raise InvalidRequestError(str(error).replace(f"{directory}/", "table ")) from None
 
 
 def _check_row_count(readers: Iterable[TableReader], expected_rows: int) -> None:

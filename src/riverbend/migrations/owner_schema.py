@@ -17,7 +17,7 @@ CREATE TABLE requests (
     integration_position INTEGER DEFAULT 0, epsilon INTEGER DEFAULT 0, max_runs INTEGER DEFAULT 0,
     debit_count INTEGER DEFAULT 0, is_paced INTEGER DEFAULT 0, expiry_day INTEGER,
     is_library INTEGER DEFAULT 0, is_shared INTEGER DEFAULT 0, is_gaussian INTEGER DEFAULT 0,
-    code_digest BLOB DEFAULT x'', PRIMARY KEY (id, dataset)
+    code_digest BLOB DEFAULT x'', reuse_days INTEGER DEFAULT 0, PRIMARY KEY (id, dataset)
 ) WITHOUT ROWID;
 CREATE TABLE library_debit_counts (
     id TEXT, dataset TEXT, researcher TEXT, debit_count INTEGER,

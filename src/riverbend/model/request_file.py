@@ -91,7 +91,8 @@ _REQUIRED_KEYS = (
 _FLAG_KEYS = ("shared", "paced", "catalog")
 _LABEL_KEYS = ("study", "ethics_reference")
 # Each is the name of a field of RequestDraft that is unset unless the file has the key.
-TERM_KEYS = (*_FLAG_KEYS, *_LABEL_KEYS, "expires_on")
+TERM_KEYS = (*_FLAG_KEYS, *_LABEL_KEYS, "expires_on", "reuse_days")
+MAX_REUSE_DAYS = 366
 _SECTIONS = ("parameters", "bounds", "keys", "weights")
 _MODEL_SECTIONS = ("model", "comparison")
 _OPTIONAL_KEYS = (
@@ -137,6 +138,13 @@ class RequestDraft(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     ethics_reference: str | UnsetType = UNSET
     # The last day, in UTC, on which a hospital debits a run.
     expires_on: datetime.date | UnsetType = UNSET
+    # For this many UTC days, including its own, a released value is reused after an import too.
+    reuse_days: int | UnsetType = UNSET
+
+    @property
+    def reuses_by_default(self) -> bool:
+        """Whether a run that does not choose may get released values."""
+        return bool(self.shared or self.reuse_days)
 
     def get_terms(self) -> dict[str, Scalar]:
         """Return the values of those TERM_KEYS that are set."""
@@ -180,6 +188,10 @@ def validate_draft(draft: RequestDraft) -> None:
         raise InvalidRequestError(
             "a catalog cannot be shared, since it would publish the values of other requests"
         )
+    if draft.reuse_days is not UNSET:
+        check_count(draft.reuse_days, "reuse_days", MAX_REUSE_DAYS)
+        if draft.catalog or draft.statistic.model:
+            raise InvalidRequestError("a catalog or a model cannot have reuse_days")
     check_count(len(draft.datasets), "the number of datasets", MAX_DATASETS)
     _check_names(draft.datasets, "datasets", _DATASET_PATTERN, "hospital-01/visits")
     owners = (dataset.partition("/")[0] for dataset in draft.datasets)
@@ -441,6 +453,7 @@ def _parse_terms(table: Mapping[str, object]) -> dict[str, Scalar]:
     terms |= {key: parse_boolean(table.get(key, False), key) for key in _FLAG_KEYS}
     if "expires_on" in table:
         terms["expires_on"] = parse_scalar("date", table["expires_on"], "expires_on")
+    terms["reuse_days"] = parse_integer(table.get("reuse_days", 0), "reuse_days")
     return {key: value for key, value in terms.items() if value}
 
 

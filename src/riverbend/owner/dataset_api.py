@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import hmac
-import os
 import time
 from dataclasses import dataclass
 
@@ -28,6 +27,7 @@ from riverbend.owner.state.machine import OwnerState
 from riverbend.owner.state.publications import Publication, pack_row_counts
 from riverbend.protocol import owner_calls
 from riverbend.protocol.encoding import encode
+from riverbend.protocol.publication_ids import create_publication_id
 from riverbend.protocol.schema import load_default_schema
 from riverbend.storage.format import MANIFEST_NAME, count_table_rows
 from riverbend.system.configuration import Member
@@ -251,7 +251,7 @@ class DatasetApi:
         publication = Publication(
             caller.name,
             call.dataset,
-            os.urandom(8).hex(),
+            create_publication_id(call.data_date),
             manifest.schema,
             call.snapshot_id,
             row_counts=pack_row_counts(count_table_rows(manifest).values()),

@@ -26,6 +26,7 @@ from riverbend.owner.compute.rounds.calls import ExecuteRound
 from riverbend.owner.compute.rounds.gate import RoundGate
 from riverbend.owner.compute.supervisor import WorkerSupervisor
 from riverbend.owner.compute.tasks import FetchSnapshots, ProbeHub
+from riverbend.owner.data_monitoring import build_data_age_metric
 from riverbend.owner.dataset_api import DatasetApi
 from riverbend.owner.exclusion_api import ExclusionApi
 from riverbend.owner.leader.debit_queue import DebitQueue
@@ -287,6 +288,7 @@ class OwnerNode(Node):
         return [
             *super().collect_metrics(),
             *build_budget_metrics(self._list_current_budgets()),
+            build_data_age_metric(self.state),
             Metric("runs", "Runs that this replica served as leader", "counter", results),
             create_gauge("queue_age_seconds", "The longest wait for a worker", queue_age_seconds),
             create_gauge("hub_silence_seconds", "Time since the hub answered", silence_seconds),

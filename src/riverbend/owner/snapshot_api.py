@@ -14,6 +14,7 @@ from riverbend.owner.peers import Peers
 from riverbend.owner.snapshots import SnapshotStore, fetch_manifest
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol import snapshot_calls
+from riverbend.protocol.publication_ids import parse_data_date
 from riverbend.protocol.snapshot_calls import Publication, SnapshotCopy
 from riverbend.storage.format import count_table_rows
 from riverbend.system.errors import UnavailableError
@@ -164,11 +165,14 @@ class SnapshotApi:
     ) -> Publication | None:
         await self._replica.read_barrier()
         entry = self._state.governance.datasets.get(call.dataset)
+        recorded = self._state.governance.publications.get(call.dataset)
+        data_date = parse_data_date(recorded.publication_id) if recorded else None
         if self._state.governance.needs_import(call.dataset):
-            return Publication(None, needs_confirmation=False)
+            return Publication(None, False, data_date)
         if entry is None:
             return None
-        return Publication(entry.snapshot_id, entry.may_be_misread or entry.may_be_misordered)
+        needs_confirmation = entry.may_be_misread or entry.may_be_misordered
+        return Publication(entry.snapshot_id, needs_confirmation, data_date)
 
     async def _get_row_counts(
         self, _caller: Identity, call: snapshot_calls.GetRowCounts

@@ -76,7 +76,7 @@ class RequestPrices:
                 retry_id = run.compute_alternate_id()
         return PriceTerms(
             *(run.request_id, run.researcher, run.epsilon, run.datasets, *self._request_fields),
-            run.allows_reuse(bool(draft.shared)),
+            run.allows_reuse(draft.reuses_by_default),
             tuple(later_rounds),
             retry_id,
         )

@@ -135,8 +135,8 @@ class RunDocument(Document, frozen=True, kw_only=True):
     # deadline, it is in neither the id nor the fingerprint, so a repetition may differ in it.
     # Versions 1 and 2 have none.
     revocation_digest: Name | msgspec.UnsetType = msgspec.UNSET
-    # Whether hospitals answer from values that they have released. UNSET is "allowed" for a shared
-    # request, and otherwise "never".
+    # Whether hospitals answer from values that they have released. UNSET is "allowed" for a request
+    # with shared or reuse_days, and otherwise "never".
     reuse: Reuse | msgspec.UnsetType = msgspec.UNSET
     # Set if no other run has partial_key, so that its private key can be published.
     has_own_key: bool | msgspec.UnsetType = msgspec.UNSET
@@ -157,9 +157,9 @@ class RunDocument(Document, frozen=True, kw_only=True):
         empty_fields = {str(name): _EMPTY_RUN_FIELDS[name] for name in self.defaults or ()}
         return encode(msgspec.structs.replace(self, **empty_fields))
 
-    def allows_reuse(self, is_shared: bool) -> bool:
-        """Tell whether stored values may answer the run. is_shared is its request's key."""
-        return self.reuse != "never" if self.reuse else is_shared
+    def allows_reuse(self, default: bool) -> bool:
+        """Tell whether stored values may answer the run. default is its request's."""
+        return self.reuse != "never" if self.reuse else default
 
     def compute_id(self) -> str:
         """Return the run id, which only the researcher, request and idempotency key determine."""

@@ -5,6 +5,7 @@ repeated call nor a delayed one can undo a later change. The reply to a change w
 has its receipt, so that no restore can undo it.
 """
 
+import datetime
 import os
 from typing import Annotated, Literal
 
@@ -299,6 +300,7 @@ class PublishDataset(Call[Count | None], frozen=True):
     dataset: Name
     snapshot_id: SnapshotId
     budget: Count
+    data_date: datetime.date | None = None
 
     def is_refusal_final(self, error: BaseException) -> bool:
         return _is_stored_outcome(error)

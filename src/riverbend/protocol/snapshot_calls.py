@@ -17,6 +17,7 @@ class Publication(msgspec.Struct, frozen=True):
     snapshot_id: str | None
     # Whether a release before 0.4 imported it, and no operator has published it since.
     needs_confirmation: bool
+    data_date: datetime.date | None = None
 
 
 class GetPublication(Call[Publication | None], frozen=True):

@@ -24,6 +24,11 @@ def describe_terms(draft: RequestDraft) -> list[str]:
             "values that a hospital has released for this one, at no further charge. That "
             "researcher can tell that the question was asked before."
         ),
+        "reuse_days": (
+            f"Reuse: for {format_count(draft.reuse_days or 0, 'day')}, an equal run may get the "
+            "noised values that a hospital has released, at no further charge, also after an "
+            "import. An exclusion of patients ends that."
+        ),
         "paced": (
             "Paced: its runs are charged to the paced share of a dataset's budget, which unlocks "
             "day by day. Where a dataset has no paced share, they are charged like any other run."

@@ -6,6 +6,8 @@ import hmac
 import weakref
 from collections.abc import AsyncIterator, Iterator
 
+from msgspec.structs import replace
+
 from riverbend.engine.version import ENGINE_VERSION
 from riverbend.owner.compute.approved_code import ApprovedCode
 from riverbend.owner.leader.debit_queue import DebitQueue
@@ -59,7 +61,13 @@ class DrawReuser:
     def plan_run(self, terms: RunTerms, run: RunDocument) -> RunTerms:
         """Return terms with the cheapest plan for run."""
         max_count = count_max_draws(self.count_values(terms), len(run.datasets))
-        return self._state.release.plan_reuse(terms, self.compute_question(terms, run), max_count)
+        rule = self._state.release
+        planned = rule.plan_reuse(terms, self.compute_question(terms, run), max_count)
+        if not planned.get_new_epsilon():
+            return planned
+        inputs = (run.parameters, ENGINE_VERSION, rule.get_day(terms), max_count)
+        plan = rule.reuse.plan_from_earlier_import(terms, *inputs)
+        return replace(terms, plan=plan) if plan else planned
 
     @contextlib.contextmanager
     def announce_question(self, question: bytes) -> Iterator[None]:

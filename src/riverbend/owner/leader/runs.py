@@ -209,7 +209,7 @@ class RunServer:
                 raise UnavailableError(f"the integration of {terms.request_id} was interrupted")
             obstacle = state.release.find_obstacle(terms)
         request = state.governance.requests[terms.request_id, terms.dataset]
-        if offer.run.allows_reuse(request.is_shared) and request.integration_position:
+        if offer.run.allows_reuse(request.reuses_by_default) and request.integration_position:
             return await self._debit_with_reuse(offer)
         if obstacle:
             return obstacle
@@ -251,6 +251,7 @@ class RunServer:
             return AFFORDABLE
         self._link.expiry_times[terms.run_id] = offer.expiry_time
         publication_id = state.governance.datasets[terms.dataset].publication_id
+        publication_id = (terms.plan and terms.plan.publication_id) or publication_id
         fields = (terms, offer.signed, offer.run.parameters, publication_id)
         if self._should_debit_early(offer):
             signer = self.reuser.check_run(offer.signed, terms.dataset)

@@ -120,7 +120,7 @@ class Voter:
         if record.integration_position:
             self._reuser.check_run(request.run, terms.dataset)
         obstacle = rule.find_obstacle(replace(terms, plan=ReusePlan()))
-        if not obstacle and run.allows_reuse(record.is_shared):
+        if not obstacle and run.allows_reuse(record.reuses_by_default):
             terms = await self._plan_reuse(terms, run)
         obstacle = obstacle or rule.find_obstacle(terms)
         if obstacle == release.NOT_READY:

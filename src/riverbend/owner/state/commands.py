@@ -167,6 +167,8 @@ class ReusePlan(msgspec.Struct, frozen=True, array_like=True):
     epsilon: Count = 0
     reused_run_ids: tuple[Name, ...] = ()
     reserved_run_id: str = ""
+    # Set if the draws are of an earlier import, as the request's reuse_days allows.
+    publication_id: str = ""
 
 
 class RunTerms(msgspec.Struct, frozen=True, array_like=True):

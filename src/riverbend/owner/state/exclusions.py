@@ -16,8 +16,8 @@ from riverbend.protocol.exclusion_calls import (
 from riverbend.protocol.ledger import ExclusionListEntry
 from riverbend.system.errors import ConflictError, InvalidRequestError
 
-# In Ledger.values, before the name of each dataset with an ExclusionListEntry.
-_KEY_PREFIX = "exclusion_list/"
+# In Ledger.values, with a dataset's name: the position of its last ExclusionListEntry.
+EXCLUSION_KEY_PREFIX = "exclusion_list/"
 
 
 @dataclass
@@ -35,9 +35,9 @@ class Exclusions:
             self._confirm_list(command.call)
         return self._ledger.position
 
-    def apply_entry(self, entry: ExclusionListEntry) -> None:
+    def apply_entry(self, entry: ExclusionListEntry, position: int) -> None:
         """Note that a dataset has a list, even if a restore has lost it."""
-        self._ledger.values[_KEY_PREFIX + entry.dataset] = 1
+        self._ledger.values[EXCLUSION_KEY_PREFIX + entry.dataset] = position
 
     def _add_part(self, call: AddExclusionPart) -> None:
         index, part_id = self.find_index(call.dataset), compute_part_id(call.tokens)
@@ -73,8 +73,8 @@ class Exclusions:
     def list_datasets(self) -> list[str]:
         """Return the datasets that have a list."""
         names = {name for (name,) in self._store.execute("SELECT dataset FROM exclusion_lists")}
-        keys = (key for key in self._ledger.values if key.startswith(_KEY_PREFIX))
-        return sorted(names.union(key.removeprefix(_KEY_PREFIX) for key in keys))
+        keys = (key for key in self._ledger.values if key.startswith(EXCLUSION_KEY_PREFIX))
+        return sorted(names.union(key.removeprefix(EXCLUSION_KEY_PREFIX) for key in keys))
 
     def find_index(self, dataset: str) -> ExclusionIndex | None:
         """Return the index of a dataset's list, if it has one."""
@@ -83,7 +83,7 @@ class Exclusions:
             query = "SELECT id FROM exclusion_parts WHERE dataset = ? ORDER BY id"
             part_ids = [part_id for (part_id,) in self._store.execute(query, (dataset,))]
             return ExclusionIndex(key, part_ids, bool(may_be_incomplete))
-        is_lost = _KEY_PREFIX + dataset in self._ledger.values
+        is_lost = EXCLUSION_KEY_PREFIX + dataset in self._ledger.values
         return ExclusionIndex(None, [], may_be_incomplete=True) if is_lost else None
 
     def find_part(self, dataset: str, part_id: str) -> bytes | None:

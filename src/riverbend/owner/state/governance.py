@@ -2,12 +2,16 @@
 
 import datetime
 import hashlib
+import itertools
 from typing import Any, NamedTuple
 
+from riverbend.model.request_file import MAX_REUSE_DAYS
 from riverbend.node.store import Store
 from riverbend.owner.state.budgets import Budgets
+from riverbend.owner.state.exclusions import EXCLUSION_KEY_PREFIX
 from riverbend.owner.state.ledger import Ledger
 from riverbend.owner.state.publications import Publication, decrypt_publication
+from riverbend.privacy.pacing import MILLISECONDS_PER_DAY
 from riverbend.protocol import ledger as entries
 from riverbend.protocol.budgets import Policy
 from riverbend.protocol.documents import DecisionDocument, RequestDocument, compute_request_id
@@ -17,7 +21,7 @@ from riverbend.protocol.ledger import DataOwnerEntry, DecisionEntry, Integration
 from riverbend.protocol.owner_calls import RecordedDecisions
 from riverbend.system.errors import ConflictError, NotFoundError, PermissionDeniedError
 
-_ABANDONMENT_PREFIX = "abandoned_at/"
+_ABANDONMENT_PREFIX, _PUBLICATION_PREFIX = "abandoned_at/", "published_at/"
 
 
 class RequestRecord(NamedTuple):
@@ -39,6 +43,12 @@ class RequestRecord(NamedTuple):
     is_gaussian: bool = False
     # Covers the SQL, bounds, keys, weights and mechanism.
     code_digest: bytes = b""
+    reuse_days: int = 0
+
+    @property
+    def reuses_by_default(self) -> bool:
+        """See RequestDraft.reuses_by_default."""
+        return bool(self.is_shared or self.reuse_days)
 
 
 def _read_terms(request: RequestDocument) -> dict[str, object]:
@@ -55,11 +65,12 @@ def _read_terms(request: RequestDocument) -> dict[str, object]:
         "is_shared": bool(draft.shared),
         "is_gaussian": request.release.is_gaussian,
         "code_digest": hashlib.sha256(encode((draft.statistic, request.release))).digest(),
+        "reuse_days": draft.reuse_days or 0,
     }
 
 
 def _get_publication_key(entry: entries.PublicationEntry | entries.DebitEntry) -> str:
-    return f"published_at/{entry.dataset}/{entry.publication_id}"
+    return f"{_PUBLICATION_PREFIX}{entry.dataset}/{entry.publication_id}"
 
 
 def _get_veto_key(entry: entries.VetoEntry) -> str:
@@ -88,6 +99,8 @@ class Governance:
         self.datasets: dict[str, Publication] = {}
         for entry in self.publications.values():
             self._load_dataset(entry)
+        # A cache of list_replaced_imports.
+        self._replaced_imports: dict[str, list[tuple[str, int]]] = {}
         # The position of each AbandonmentEntry, by publication id.
         self.abandoned_ids = {
             key.removeprefix(_ABANDONMENT_PREFIX): position
@@ -108,6 +121,7 @@ class Governance:
             case entries.PublicationEntry():
                 self.retire_snapshot(entry.dataset)
                 self.publications[entry.dataset] = entry
+                self._replaced_imports.pop(entry.dataset, None)
                 self._ledger.values[_get_publication_key(entry)] = record.position
                 self._load_dataset(entry)
             case entries.AbandonmentEntry():
@@ -131,6 +145,30 @@ class Governance:
                     if self.requests[key].approval_position:
                         self._update_request(key, **_read_terms(request))
                         self._update_request(key, integration_position=record.position)
+
+    def get_publication_position(self, entry: entries.PublicationEntry) -> int:
+        """Return the ledger position of an applied entry."""
+        return self._ledger.values[_get_publication_key(entry)]
+
+    def list_replaced_imports(self, dataset: str) -> list[tuple[str, int]]:
+        """Return the id of each recently replaced import and that day, newest first."""
+        if dataset not in self._replaced_imports:
+            prefix, values = f"{_PUBLICATION_PREFIX}{dataset}/", self._ledger.values
+            keys = sorted((key for key in values if key.startswith(prefix)), key=values.__getitem__)
+            imports = self._replaced_imports[dataset] = []
+            for successor, key in itertools.pairwise(reversed(keys)):
+                day = (
+                    self._ledger.read_record(values[successor]).recorded_at // MILLISECONDS_PER_DAY
+                )
+                if imports and imports[0][1] - day > MAX_REUSE_DAYS:
+                    break
+                imports.append((key.removeprefix(prefix), day))
+        return self._replaced_imports[dataset]
+
+    def precedes_exclusion(self, dataset: str, publication_id: str) -> bool:
+        """Tell whether an operator has given a list of excluded patients since an import."""
+        position = self._ledger.values.get(f"{_PUBLICATION_PREFIX}{dataset}/{publication_id}", 0)
+        return position <= self._ledger.values.get(EXCLUSION_KEY_PREFIX + dataset, 0)
 
     def find_debited_publication(self, debit: entries.DebitEntry) -> Publication | None:
         """Return the import that debit names, even if a later one has replaced it."""

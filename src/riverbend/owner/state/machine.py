@@ -119,7 +119,7 @@ class OwnerState:
         if isinstance(entry, EvidenceEntry):
             self.slots.apply_evidence(self.budgets.year, entry)
         if isinstance(entry, ExclusionListEntry):
-            self.exclusions.apply_entry(entry)
+            self.exclusions.apply_entry(entry, record.position)
         if isinstance(entry, LeaderEntry):
             self.ledger.values["leader_position"] = record.position
         self.budgets.apply_record(record, entry)

@@ -321,12 +321,18 @@ class ReleaseRule:
     def may_reuse(self, hold: Hold, budget: BudgetStatus) -> bool:
         """An import, a revocation or a verdict may have come between the plan and its commit."""
         run, publication = hold.terms, self._governance.publications[hold.terms.dataset]
-        fields = (hold.parameters, publication.publication_id, hold.candidate.engine_version)
+        fields = (hold.parameters, hold.publication_id, hold.candidate.engine_version)
         question = self.reuse.compute_question(run, *fields)
         assert run.plan
-        return hold.publication_id == publication.publication_id and self.reuse.is_plan_valid(
-            run.plan, question, budget.year, self.is_paced(budget, run)
-        )
+        if hold.publication_id != publication.publication_id and not self.reuse.may_outlast_import(
+            run, hold.publication_id, question, self.get_day(run)
+        ):
+            return False
+        return self.reuse.is_plan_valid(run.plan, question, budget.year, self.is_paced(budget, run))
+
+    def get_day(self, run: RunTerms) -> int:
+        """Return the latest day that neither the log nor the leader can rule out."""
+        return max(self._budgets.day, run.day)
 
     def _store_candidate(self, debit: Debit, run: Signed, candidate: Candidate) -> None:
         entry = debit.entry

@@ -15,6 +15,7 @@ from riverbend.owner.state.commands import ReusePlan, RunTerms
 from riverbend.owner.state.debits import Debit, Debits
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.run_records import StoredDraw
+from riverbend.privacy.pacing import MILLISECONDS_PER_DAY
 from riverbend.privacy.refinement import plan_draws
 from riverbend.protocol.documents import normalize_parameters
 from riverbend.protocol.encoding import encode
@@ -65,6 +66,52 @@ class ReuseRule:
         reserved = self._iterate_reserved_ids(question, epsilon, year, is_paced)
         plan = ReusePlan(epsilon, tuple(draws[i].run_id for i in indexes), next(reserved, ""))
         return plan if plan.reused_run_ids or plan.reserved_run_id else None
+
+    def plan_from_earlier_import(
+        self,
+        run: RunTerms,
+        parameters: EncodedParameters,
+        engine_version: bytes,
+        day: int,
+        max_draw_count: int,
+    ) -> ReusePlan | None:
+        """Return a free plan of the newest replaced import that reuse_days allows on day.
+
+        No plan has draws of two imports, so a result has one data date for each hospital.
+        """
+        request = self._governance.requests[run.request_id, run.dataset]
+        if not request.reuse_days:
+            return None
+        first_day = day - request.reuse_days + 1
+        for publication_id, replaced_day in self._governance.list_replaced_imports(run.dataset):
+            if replaced_day < first_day:
+                break
+            if self._governance.precedes_exclusion(run.dataset, publication_id):
+                break
+            question = self.compute_question(run, parameters, publication_id, engine_version)
+            stored = filter(self.is_reusable, self._debits.run_records.iterate_draws(question))
+            recent = (draw for draw in stored if self._get_draw_day(draw) >= first_day)
+            draws = list(itertools.islice(recent, max_draw_count if request.is_gaussian else 1))
+            epsilons = [draw.epsilon for draw in draws]
+            indexes, lack = plan_draws(request.is_gaussian, run.epsilon, epsilons, max_draw_count)
+            if not lack:
+                return ReusePlan(0, tuple(draws[i].run_id for i in indexes), "", publication_id)
+        return None
+
+    def may_outlast_import(
+        self, run: RunTerms, publication_id: str, question: bytes, day: int
+    ) -> bool:
+        """Tell whether reuse_days allows the plan of run, whose import has been replaced."""
+        plan, request = run.plan, self._governance.requests[run.request_id, run.dataset]
+        if not (plan and request.reuse_days) or plan.epsilon or plan.reserved_run_id:
+            return False
+        draws = [self._debits.run_records.find_draw(question, key) for key in plan.reused_run_ids]
+        return not self._governance.precedes_exclusion(run.dataset, publication_id) and all(
+            draw and day - self._get_draw_day(draw) < request.reuse_days for draw in draws
+        )
+
+    def _get_draw_day(self, draw: StoredDraw) -> int:
+        return self._debits.read_debit(draw.position).held_at // MILLISECONDS_PER_DAY
 
     def plan_larger_takeover(
         self, run: RunTerms, question: bytes, year: int, is_paced: bool
