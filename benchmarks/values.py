@@ -1,12 +1,15 @@
 """Checking the released values in a ledger against exact values computed on the snapshot."""
 
 import asyncio
-import importlib
+import collections
+import functools
+import itertools
 import math
 import random
 import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -15,27 +18,29 @@ from numpy.typing import NDArray
 from benchmarks.deployment import connect_data_owner, create_process_pool
 from riverbend.client.models import Debit
 from riverbend.deploy.local.cluster import LocalCluster
+from riverbend.engine.executor import prepare_statistic
+from riverbend.engine.reference import executor as reference
 from riverbend.model.epsilon import parse_epsilon
 from riverbend.model.release import ReleaseSpec
-from riverbend.model.statistic import Statistic, decode_parameters
+from riverbend.model.schema import Schema
+from riverbend.model.statistic import EncodedParameters, Statistic, decode_parameters
 from riverbend.privacy.sensitivity import compute_noise_scales
 from riverbend.query.compiler import compile_statistic
-from riverbend.storage.snapshot import open_snapshot
+from riverbend.query.plan import Plan
+from riverbend.storage.snapshot import open_snapshot, read_manifest
 
 # Laplace noise exceeds this many scales with probability 1e-13.
 _MAX_NOISE_SCALES = 30
-_DEBITS_PER_TASK = 25
-_ENGINE, _REFERENCE = "riverbend.engine.executor", "riverbend.engine.reference.executor"
 
 
 class _Task(msgspec.Struct, frozen=True):
-    """Debits of one request and hospital. Each of modules computes their exact values."""
+    """Runs on one segment, so that a process holds the tiles of only that segment."""
 
-    hospital: str
     snapshot_path: Path
-    statistic: Statistic
-    debits: list[Debit]
-    modules: tuple[str, ...]
+    segment_index: int
+    uses_duckdb: bool
+    # By the index of a debit.
+    runs: dict[int, tuple[Statistic, EncodedParameters]]
 
 
 def measure_noise(
@@ -64,26 +69,22 @@ def check_mean_noise(noise_sum: float, value_count: int) -> list[str]:
     return [f"the mean noise is {noise_sum / value_count:.3f} scales, expected 1 ± {tolerance:.3f}"]
 
 
-def _check_task(task: _Task) -> tuple[float, int, list[str]]:
-    """Return the sum of the noise magnitudes, their count, and the problems."""
-    snapshot = open_snapshot(task.snapshot_path)
-    plan = compile_statistic(task.statistic, snapshot.schema)
-    executors = [
-        importlib.import_module(module).prepare_statistic(plan, snapshot) for module in task.modules
-    ]
-    noise_sum, value_count, problems = 0.0, 0, []
-    for debit in task.debits:
-        parameters = decode_parameters(task.statistic.parameters, debit.parameters)
-        exact_values, *other_values = [executor.execute(parameters) for executor in executors]
-        label = f"{task.hospital}, run {debit.run_id}"
-        if not all(np.array_equal(exact_values, values) for values in other_values):
-            problems.append(f"{label}: the engine and the reference disagree")
-        epsilon = parse_epsilon(debit.epsilon)
-        noise = measure_noise(plan.release, epsilon, debit.partial or [], exact_values)
-        if noise.max() > _MAX_NOISE_SCALES:
-            problems.append(f"{label}: value {noise.argmax()} is {noise.max():.0f} scales off")
-        noise_sum, value_count = noise_sum + noise.sum(), value_count + len(noise)
-    return noise_sum, value_count, problems
+@functools.cache
+def _compile_plan(encoded_statistic: bytes, schema: Schema) -> Plan:
+    return compile_statistic(msgspec.json.decode(encoded_statistic, type=Statistic), schema)
+
+
+def _execute_task(task: _Task) -> dict[int, NDArray[np.int64]]:
+    """Return the segment's part of each run's exact values."""
+    snapshot, values = open_snapshot(task.snapshot_path), {}
+    part = task.segment_index, max(len(snapshot.segments), 1)
+    prepare = reference.prepare_statistic if task.uses_duckdb else prepare_statistic
+    prepare_once = functools.cache(lambda x: prepare(_compile_plan(x, snapshot.schema), snapshot))
+    for index, (statistic, encoded_parameters) in task.runs.items():
+        parameters = decode_parameters(statistic.parameters, encoded_parameters)
+        executor = prepare_once(msgspec.json.encode(statistic))
+        [values[index]] = executor.execute_batch([parameters], *part)
+    return values
 
 
 async def fetch_statistics(
@@ -104,7 +105,9 @@ def check_values(
 ) -> list[str]:
     """Return the problems with the settled debits, which like snapshot_paths are by hospital.
 
-    The DuckDB reference computes a random reference_count of them, and the engine computes all.
+    Compiled scans compute all of them. DuckDB, which shares no code with those, computes a random
+    reference_count, and one for each request at its smallest hospital. Without uses_engine, it
+    computes only the random ones.
     """
     started_at = time.monotonic()
     items = [(hospital, debit) for hospital in debits for debit in debits[hospital]]
@@ -114,31 +117,46 @@ def check_values(
     statistics = asyncio.run(fetch_statistics(cluster, items[0][0], request_ids))
 
     random.shuffle(items)
-    groups: dict[tuple[str, str, tuple[str, ...]], list[Debit]] = {}
-    for index, (hospital, debit) in enumerate(items):
-        modules = (_REFERENCE,) * (index < reference_count) + (_ENGINE,) * uses_engine
-        if modules:
-            groups.setdefault((hospital, debit.request_id, modules), []).append(debit)
+    manifests = {hospital: read_manifest(snapshot_paths[hospital])[1] for hospital in debits}
+    sizes = {name: sum(x.row_count for x in item.segments) for name, item in manifests.items()}
+    indexes = range(len(items) if uses_engine else 0)
+    by_size = sorted(indexes, key=lambda index: -sizes[items[index][0]])
+    sample = {*{items[index][1].request_id: index for index in by_size}.values()}
+    sample.update(range(min(reference_count, len(items))))
+    groups = [(items[index][0], True, [index]) for index in sample]
+    by_hospital = itertools.groupby(
+        sorted(indexes, key=lambda x: items[x][0]), lambda x: items[x][0]
+    )
+    groups += [(hospital, False, list(group)) for hospital, group in by_hospital]
+    runs = [(statistics[debit.request_id], debit.parameters) for _, debit in items]
     tasks = [
-        _Task(
-            hospital,
-            snapshot_paths[hospital],
-            statistics[request_id],
-            group[start : start + _DEBITS_PER_TASK],
-            modules,
-        )
-        for (hospital, request_id, modules), group in groups.items()
-        for start in range(0, len(group), _DEBITS_PER_TASK)
+        _Task(snapshot_paths[hospital], segment_index, uses_duckdb, {x: runs[x] for x in group})
+        for hospital, uses_duckdb, group in groups
+        for segment_index in range(max(len(manifests[hospital].segments), 1))
     ]
     if not tasks:
         print(f"checked 0 of {len(items):,} partials")
         return []
+    # By the index of a debit, and then by uses_duckdb.
+    totals = collections.defaultdict[int, dict[bool, Any]](dict)
     with create_process_pool(len(tasks)) as pool:
-        noise_sums, value_counts, task_problems = zip(*pool.map(_check_task, tasks), strict=True)
+        for task, results in zip(tasks, pool.map(_execute_task, tasks), strict=True):
+            for index, values in results.items():
+                totals[index][task.uses_duckdb] = values + totals[index].get(task.uses_duckdb, 0)
+    noise_sum, value_count, problems = 0.0, 0, []
+    for index, values_by_executor in totals.items():
+        (hospital, debit), (exact_values, *others) = items[index], values_by_executor.values()
+        label = f"{hospital}, run {debit.run_id}"
+        if not all(np.array_equal(exact_values, values) for values in others):
+            problems.append(f"{label}: the engine and the reference disagree")
+        plan = _compile_plan(msgspec.json.encode(runs[index][0]), manifests[hospital].schema)
+        epsilon = parse_epsilon(debit.epsilon)
+        noise = measure_noise(plan.release, epsilon, debit.partial or [], exact_values)
+        if noise.max() > _MAX_NOISE_SCALES:
+            problems.append(f"{label}: value {noise.argmax()} is {noise.max():.0f} scales off")
+        noise_sum, value_count = noise_sum + noise.sum(), value_count + len(noise)
     print(
-        f"checked {sum(len(task.debits) for task in tasks):,} of {len(items):,} partials "
-        f"({min(reference_count, len(items))} by DuckDB) in {time.monotonic() - started_at:.0f} s; "
-        f"mean noise {sum(noise_sums) / sum(value_counts):.3f} scales"
+        f"checked {len(totals):,} of {len(items):,} partials ({len(sample)} by DuckDB) in "
+        f"{time.monotonic() - started_at:.0f} s; mean noise {noise_sum / value_count:.3f} scales"
     )
-    problems = [problem for group in task_problems for problem in group]
-    return problems + check_mean_noise(sum(noise_sums), sum(value_counts))
+    return problems + check_mean_noise(noise_sum, value_count)

@@ -1,9 +1,13 @@
 """Code lists and other constant tables. A lookup gives each left row its candidate rows."""
 
 import itertools
+from array import array
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
 
 from riverbend.engine.compiled.ir.control import Scalar
 from riverbend.engine.compiled.ir.derived import Cost, Derived, declare_cost
@@ -49,6 +53,8 @@ _Matches = Sequence[Sequence[int]]
 _KEY_INDEX, _ROW_INDEX = Column("#key index", INTEGER), Column("#row index", INTEGER)
 # The most pairs of a value and a constant row on which DuckDB evaluates a condition.
 _MAX_PAIR_COUNT = 2**23
+# One query has at most this many of them, which bounds its memory. A match takes at most this long.
+_MAX_QUERY_PAIR_COUNT, _MATCH_SECONDS = 2**18, 5e-7
 
 
 class ConstantTable:
@@ -98,10 +104,16 @@ def _group_equal_rows(keys: Sequence[Any], values: Sequence[Any]) -> _Matches:
 def _count_matching_cost(arguments: Sequence[Any], lengths: Sequence[int]) -> Cost:
     condition, columns, (pair_seconds, max_count), parameters, _, *values = arguments
     key_count, row_count = lengths[4:6]
-    seconds = key_count * (row_count * pair_seconds + (2 + 2 * max_count) * TRANSFER_SECONDS)
+    key_seconds = row_count * pair_seconds + max_count * _MATCH_SECONDS + 3 * TRANSFER_SECONDS
     # DuckDB reads no constant row without a key, and NULL is no patient's text.
     evaluate_nothing = partial(_query_key_matches, condition, columns, parameters, values, [None])
-    return count_query_cost(evaluate_nothing, seconds, key_count * max_count + 1)
+    query_count = max(-(-key_count // _count_query_keys(row_count)), 1)
+    seconds = query_count * count_query_cost(evaluate_nothing, 0, 0).seconds
+    return Cost(seconds + key_count * key_seconds, key_count * max_count + 1)
+
+
+def _count_query_keys(row_count: int) -> int:
+    return max(_MAX_QUERY_PAIR_COUNT // max(row_count, 1), 1)
 
 
 @declare_cost(_count_matching_cost)
@@ -117,7 +129,9 @@ def _query_matches(
     _bounds has the most time of one pair, and the most matches of one key.
     """
     query = partial(_query_key_matches, condition, columns, parameters, values[1:])
-    return evaluate_entries(query, values[0], ())
+    keys, count = values[0], _count_query_keys(len(values[1]))
+    slices = (keys[first : first + count] for first in range(0, len(keys), count))
+    return [rows for item in slices for rows in evaluate_entries(query, item, ())]
 
 
 def _query_key_matches(
@@ -134,12 +148,13 @@ def _query_key_matches(
     )
     tables = (f"(SELECT {', '.join(itertools.starmap(render_values, side))})" for side in sides)
     test = render_total_expression(condition, parameters)
-    indexes = f'"{_KEY_INDEX.name}", "{_ROW_INDEX.name}"'
-    matches: list[list[int]] = [[] for _ in keys]
-    for key, row in execute_query(
-        f"SELECT {indexes} FROM {', '.join(tables)} WHERE {test} ORDER BY ALL"
-    ):
-        matches[int(key or 0)].append(int(row or 0))
+    results = f'"{_KEY_INDEX.name}", list_sort(list("{_ROW_INDEX.name}"))'
+    matches: list[Sequence[int]] = [()] * len(keys)
+    rows: list[Any] = execute_query(
+        f"SELECT {results} FROM {', '.join(tables)} WHERE {test} GROUP BY 1"
+    )
+    for key, indexes in rows:
+        matches[key] = array("H", indexes)
     return matches
 
 
@@ -151,8 +166,8 @@ def _locate_matches(matches: _Matches) -> list[int]:
     return [0, *itertools.accumulate(map(len, matches))]
 
 
-def _flatten_matches(matches: _Matches) -> list[int]:
-    return [index for rows in matches for index in rows]
+def _flatten_matches(matches: _Matches) -> NDArray[np.uint16]:
+    return np.fromiter(itertools.chain.from_iterable(matches), np.uint16)
 
 
 def _list_first_matches(matches: _Matches, absent_index: int) -> list[int]:
