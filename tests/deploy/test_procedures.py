@@ -3,6 +3,8 @@
 import datetime
 import re
 import shutil
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -68,6 +70,9 @@ def test_health_checks_pass_and_every_metric_is_documented(network):
     page = (DOCS_DIRECTORY / "operations.md").read_text()
     documented = re.findall(r"`(\w+)`", "".join(re.findall(r"^\| (`.*?) \|", page, re.MULTILINE)))
     assert set(re.findall(r"^# TYPE riverbend_(\w+)", output, re.MULTILINE)) == set(documented)
+    command = [sys.executable, "-m", "riverbend", "node", "alerts"]
+    alerted = set(re.findall(r"riverbend_(\w+)", subprocess.check_output(command, text=True)))
+    assert "data_age_seconds" in alerted and alerted <= set(documented)
 
 
 @pytest.mark.parametrize(("group", "operator"), [("hospital-01", OPERATOR), ("hub", "admin")])

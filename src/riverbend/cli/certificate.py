@@ -1,5 +1,7 @@
 """`riverbend certificate`: the offline authority, and its members' keys."""
 
+import datetime
+import re
 from collections.abc import Sequence
 from pathlib import Path
 from typing import get_args
@@ -23,6 +25,7 @@ from riverbend.deploy.authority import (
 )
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.files import read_file
+from riverbend.system.text import format_count, quote_value
 from riverbend.transport.identity import Role, load_certificate
 
 command = CommandGroup()
@@ -120,19 +123,57 @@ def sign_request(
 
 
 @command.command("renew")
-@click.argument("certificate_path", type=Path, metavar="FILE", help="NAME.pem.")
+@click.argument("certificate_path", type=Path, required=False, metavar="[FILE]", help="NAME.pem.")
+@click.option(
+    "--expiring-within",
+    "period",
+    metavar="DAYS",
+    help="In place of FILE: every unrevoked member's that expires within this, such as 60d.",
+)
 @authority_option
 @days_option
 @click.option(
-    "--output", "output_path", type=Path, metavar="FILE", help="Default: replace the input."
+    "--output",
+    "output_path",
+    type=Path,
+    metavar="PATH",
+    help="Default: replace FILE. With --expiring-within it is a directory, by default renewed.",
 )
 def renew_certificate(
-    certificate_path: Path, directory: Path, validity_days: int, output_path: Path | None
+    certificate_path: Path | None,
+    period: str | None,
+    directory: Path,
+    validity_days: int,
+    output_path: Path | None,
 ) -> None:
     """Certify the same member and key for a new period."""
+    if (certificate_path is None) == (period is None):
+        raise InvalidRequestError("give either a certificate's FILE or --expiring-within")
     authority = CertificateAuthority(directory)
-    certificate = authority.renew_certificate(load_certificate(certificate_path), validity_days)
-    _save_certificate(certificate, output_path or certificate_path)
+    if certificate_path:
+        certificate = authority.renew_certificate(load_certificate(certificate_path), validity_days)
+        _save_certificate(certificate, output_path or certificate_path)
+    else:
+        _renew_expiring(authority, str(period), validity_days, output_path or Path("renewed"))
+
+
+def _renew_expiring(
+    authority: CertificateAuthority, period: str, validity_days: int, output_directory: Path
+) -> None:
+    if not (match := re.fullmatch(r"([0-9]{1,4})d?", period.strip())):
+        raise InvalidRequestError(f"period is {quote_value(period)}, expected days such as 60d")
+    output_directory.mkdir(parents=True, exist_ok=True)
+    count = 0
+    for certificate in authority.renew_expiring_certificates(int(match[1]), validity_days):
+        _save_certificate(certificate, output_directory / f"{get_subject(certificate).name}.pem")
+        count += 1
+    print_text(f"Wrote {format_count(count, 'certificate')}. Send each to its member.")
+    now, members = datetime.datetime.now(datetime.UTC), authority.list_members()
+    expired = [item for item, revoked in members if item.not_valid_after_utc < now and not revoked]
+    if names := ", ".join(get_subject(item).name for item in expired):
+        print_text(
+            f"Renew these by their FILE if they are still members. They have expired: {names}"
+        )
 
 
 def _save_certificate(certificate: x509.Certificate, path: Path) -> None:

@@ -162,6 +162,13 @@ def print_unit() -> None:
     print_text(unit.read_text("utf-8").rstrip())
 
 
+@command.command("alerts")
+def print_alert_rules() -> None:
+    """Print alert rules for Prometheus."""
+    rules = importlib.resources.files("riverbend.deploy") / "alerts.yml"
+    print_text(rules.read_text("utf-8").rstrip())
+
+
 @command.command("vouch")
 @click.argument("name", metavar="NODE", help="A replica's name or address.")
 @profile_option

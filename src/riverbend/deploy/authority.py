@@ -13,7 +13,7 @@ import datetime
 import functools
 import re
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Concatenate, ParamSpec, Self, TypeVar
 
@@ -275,6 +275,29 @@ class CertificateAuthority:
         assert isinstance(public_key, Ed25519PublicKey)
         self._check_key_is_not_revoked(subject.name, public_key, certificate)
         return self._issue_certificate(subject, public_key, validity_days, certificate)
+
+    def renew_expiring_certificates(
+        self, period_days: int, validity_days: int = DEFAULT_VALIDITY_DAYS
+    ) -> Iterator[x509.Certificate]:
+        """Yield a renewal for each member whose key's certificate expires within period_days.
+
+        A revoked or expired member is left out. An earlier renewal is yielded again and not
+        repeated, so an interrupted call can be repeated.
+        """
+        if validity_days <= period_days:
+            raise InvalidRequestError(
+                f"validity_days is {validity_days}, so a renewal would expire within the period too"
+            )
+        now = datetime.datetime.now(datetime.UTC)
+        end_time = now + datetime.timedelta(days=period_days)
+        for newest, is_revoked in self.list_members():
+            issued = self.list_certificates(get_subject(newest).name)
+            issued = [item for item in issued if item.public_key() == newest.public_key()]
+            if is_revoked or not any(now < item.not_valid_after_utc <= end_time for item in issued):
+                continue
+            latest = max(issued, key=lambda item: item.not_valid_after_utc)
+            is_renewed = latest.not_valid_after_utc > end_time
+            yield latest if is_renewed else self.renew_certificate(latest, validity_days)
 
     @_hold_lock
     def revoke_certificates(
