@@ -26,6 +26,8 @@ _BUCKET_COUNTS = 16, 12, 8, 6, 4, 3, 2
 _MAX_NODE_COUNT, _MAX_READ_NODE_COUNT = 1000, 4000
 # The guessed number of a patient's rows that can meet a requirement independently.
 _CHANCE_COUNT = 6
+# A lower guess counts as this share of the rows, since a listed code can be a frequent one.
+MIN_SHARE = 0.08
 
 
 class LayoutChoice(NamedTuple):
@@ -73,6 +75,10 @@ def _guess_filter_share(row_filter: RowFilter, schema: Schema) -> float:
     shares = (guess_share(tests, schema) for tests in row_filter.required_tests)
     patient_share = math.prod(1 - (1 - share) ** _CHANCE_COUNT for share in shares)
     return guess_share(row_filter.tests, schema) * patient_share
+
+
+def _rank_choice(choice: LayoutChoice) -> tuple[float, float]:
+    return max(choice.share, MIN_SHARE) * choice.layout.copy_count, choice.share
 
 
 def choose_layout(
@@ -127,4 +133,4 @@ def choose_layout(
         if item.layout.copy_count <= _MAX_COPY_COUNT
         and len(item.layout.list_tests()) <= MAX_ROW_TEST_COUNT
     )
-    return min(valid_choices, key=lambda x: x.share * x.layout.copy_count, default=None)
+    return min(valid_choices, key=_rank_choice, default=None)
