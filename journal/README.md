@@ -32,6 +32,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [The default capacity, and data beyond it](memory-capacity.md)
 - [Huge pages, and the load after a restart](huge-pages.md)
 - [Tiles](tiles.md)
+- [A layout for each plan](filtered-layouts.md)
 - [The fixed time of heavy tiles](heavy-tiles.md)
 - [Workers for a hospital that divides its segments](divided-hospital-workers.md)
 - [The fixed cost of a job](job-fixed-cost.md)

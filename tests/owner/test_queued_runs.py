@@ -123,6 +123,7 @@ def test_only_a_published_snapshot_starts_background_work():
         for snapshot_id in ("unpublished", "new"):
             driver.needs_planning.clear()
             driver._preloader.has_changed.clear()
+            driver._layout_offers.has_changed.clear()
             snapshot_ids.add(snapshot_id)
             driver.update_workers()
             wakeups.append(driver.is_preparing())

@@ -64,6 +64,7 @@ class DatasetApi:
         register(owner_calls.PublishDataset, ["operator"], self._publish_dataset)
         register(tasks.RunTask, ["owner"], self._run_task)
         register(tasks.SelectArrays, ["owner"], self._select_arrays)
+        register(tasks.OfferLayouts, ["owner"], self._offer_layouts)
         register(tasks.GetPeerStatus, ["owner"], self._get_peer_status)
         register(tasks.ReadSnapshotChunk, ["owner"], self._read_chunk)
 
@@ -293,6 +294,11 @@ class DatasetApi:
 
     async def _select_arrays(self, _caller: Identity, call: tasks.SelectArrays) -> bool:
         return self._workers.arrays.select_arrays(call, self._workers.worker_count)
+
+    async def _offer_layouts(
+        self, _caller: Identity, call: tasks.OfferLayouts
+    ) -> tasks.LayoutStatus:
+        return self._workers.arrays.filtered_loader.select_layouts(call)
 
     async def _get_peer_status(
         self, _caller: Identity, call: tasks.GetPeerStatus

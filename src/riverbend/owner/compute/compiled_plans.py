@@ -1,20 +1,26 @@
 """The statistics that a worker has compiled, by code and snapshot. See docs/engine.md."""
 
 import logging
+from collections.abc import Mapping
 from pathlib import Path
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from riverbend.engine.compiled.executor import CompiledStatistic, compile_plan
+from riverbend.engine.compiled.filters.choice import MIN_SHARE, choose_layout
 from riverbend.engine.compiled.ir.function import UnsupportedPlanError
 from riverbend.engine.compiled.object_files import CompilerTimeoutError
 from riverbend.engine.compiled.program import MARGIN_FACTOR
 from riverbend.engine.memory import compute_min_memory_bytes
-from riverbend.model.statistic import decode_parameters, get_first_parameters
+from riverbend.model.statistic import ParameterDomain, decode_parameters, get_first_parameters
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.plan_cache import MAX_PLAN_COUNT, PlannedStatistic
+from riverbend.owner.compute.worker_scans import call_within_planning_limits
+from riverbend.query.render.expression_sql import Parameters
+from riverbend.storage.array_groups import count_nominal_bytes
 from riverbend.storage.snapshot import Snapshot
+from riverbend.storage.thresholds import is_small_snapshot
 from riverbend.storage.tiles.groups import list_chunk_groups, select_tile_groups
 from riverbend.system.caches import LruCache
 
@@ -28,6 +34,8 @@ _SHORT_TIMEOUT_SHARE = 1 / 6
 _MAX_PADDING_RATIO, _ACCEPTED_PADDING_SECONDS = 1.5, 0.5
 # Bounds the size of a batch's reply, and the time that its noise takes.
 _MAX_BATCH_VALUE_COUNT = 100_000
+# A filtered layout has to be guessed to keep at most this share of the rows that a run reads.
+_MAX_FILTERED_RATIO = 0.7
 
 
 class CompiledPlan(NamedTuple):
@@ -44,6 +52,24 @@ def reads_tiles(task: tasks.ComputePartials, snapshot: Snapshot) -> bool:
     """
     groups = list_chunk_groups(snapshot.schema)[: max(task.array_groups, default=-1) + 1]
     return bool(groups) and groups[-1].layout_number is not None
+
+
+def _plan_filtered_layout(
+    compiled: CompiledStatistic, domains: Mapping[str, ParameterDomain], parameters: Parameters
+) -> tasks.FilteredPlan | None:
+    """Give compiled a filtered layout, if a run with parameters is guessed to gain by it."""
+    schema = compiled.snapshot.schema
+    if is_small_snapshot(compiled.snapshot.manifest):
+        return None
+    arguments = compiled.plan, domains, schema, compiled.columns
+    choice = call_within_planning_limits(lambda: choose_layout(*arguments))
+    if not choice or choice.share > _MAX_FILTERED_RATIO * compiled.guess_row_share(parameters):
+        return None
+    compiled.layout_choice, layout = choice, choice.layout
+    share = max(choice.share, MIN_SHARE)
+    seconds = compiled.estimate_segment_seconds(parameters, share)
+    byte_count = count_nominal_bytes([layout.create_group(schema)])
+    return tasks.FilteredPlan(layout.compute_id(), layout, seconds, byte_count)
 
 
 class CompiledPlans:
@@ -91,5 +117,6 @@ class CompiledPlans:
             numbered_groups=tuple(groups.items()),
             max_part_count=max(len(snapshot.segments), 1),
             segment_seconds=segment_seconds,
+            filtered=_plan_filtered_layout(compiled, domains, parameters),
         )
         return CompiledPlan(compiled, limits)

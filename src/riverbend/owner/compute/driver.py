@@ -5,7 +5,7 @@ import collections
 import contextlib
 import functools
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
@@ -13,10 +13,12 @@ from msgspec.structs import replace
 from riverbend.engine.version import ENGINE_VERSION
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.approved_code import ApprovedCode
+from riverbend.owner.compute.arrays.layout_offers import LayoutOffers
 from riverbend.owner.compute.arrays.preloader import Preloader
 from riverbend.owner.compute.arrays.working_set import ReplicaResources, WorkingSet
 from riverbend.owner.compute.memory_shares import describe_shortage
 from riverbend.owner.compute.rounds.accounts import StatisticKey
+from riverbend.owner.compute.rounds.costs import ScanCost
 from riverbend.owner.compute.rounds.dispatcher import RoundDispatcher
 from riverbend.owner.compute.rounds.gate import RoundGate
 from riverbend.owner.compute.rounds.queue import Statistic
@@ -95,6 +97,8 @@ class ComputeDriver:
         self._preloader = Preloader(
             self._working_set, self._select_arrays, self._map_on_workers, self._refresh_replicas
         )
+        callbacks = self._map_on_workers, self._list_published_limits, self._reset_costs
+        self._layout_offers = LayoutOffers(self._working_set, self._offer_layouts, *callbacks)
         self._last_run_time = -math.inf
         # Set when a worker may lack a plan.
         self.needs_planning = asyncio.Event()
@@ -147,8 +151,9 @@ class ComputeDriver:
 
     def is_preparing(self) -> bool:
         """Tell whether plan_statistics has anything left to do."""
-        events = self.needs_planning, self._preloader.has_changed
-        return self._is_planning or self._preloader.is_busy or any(item.is_set() for item in events)
+        events = self.needs_planning, self._preloader.has_changed, self._layout_offers.has_changed
+        is_loading = self._preloader.is_busy or self._layout_offers.is_busy
+        return self._is_planning or is_loading or any(item.is_set() for item in events)
 
     def update_workers(self) -> None:
         """Tell the scheduler which workers there are now, this replica's first."""
@@ -168,6 +173,7 @@ class ComputeDriver:
             # Only an upload of changed rows adds a snapshot, so it must start no background work.
             if self._omit_unpublished_ids(replicas) != self._omit_unpublished_ids(previous):
                 self._preloader.has_changed.set()
+                self._layout_offers.has_changed.set()
                 self.needs_planning.set()
         snapshot_ids = {
             WorkerId(name, index): replicas[name].snapshot_ids
@@ -257,6 +263,9 @@ class ComputeDriver:
         array_groups = tuple(limits.array_groups)
         task = replace(task, array_groups=array_groups, publication_id=key.publication_id)
         task = replace(task, patient_seconds=limits.patient_seconds)
+        if filtered := limits.filtered:
+            task = replace(task, filtered_layout_id=filtered.layout_id)
+            self._layout_offers.count_run(key.cache_id, filtered.layout_id)
         fields = run.researcher, arrival_time, deadline, key.snapshot_id
         work = Work(task, *fields, parameters=encode(run.parameters))
         min_bytes = limits.min_memory_bytes
@@ -289,7 +298,10 @@ class ComputeDriver:
     async def plan_statistics(self) -> None:
         """Until cancelled, plan the newest requests and load their arrays, ahead of any run."""
         await asyncio.gather(
-            self._refresh_peer_statuses(), self._plan_requests(), self._preloader.preload_arrays()
+            self._refresh_peer_statuses(),
+            self._plan_requests(),
+            self._preloader.preload_arrays(),
+            self._layout_offers.offer_layouts(),
         )
 
     async def _refresh_peer_statuses(self) -> None:
@@ -362,6 +374,32 @@ class ComputeDriver:
         async with asyncio.timeout(_PLANNING_TIMEOUT_SECONDS):
             return call.decode_reply(await self._peers.send_call(replica, encode(call)))
 
+    async def _offer_layouts(self, replica: str, call: tasks.OfferLayouts) -> tasks.LayoutStatus:
+        if not replica:
+            return self._workers.arrays.filtered_loader.select_layouts(call)
+        async with asyncio.timeout(_PLANNING_TIMEOUT_SECONDS):
+            return call.decode_reply(await self._peers.send_call(replica, encode(call)))
+
+    def _list_published_limits(self) -> list[tuple[str, tasks.PlanLimits]]:
+        return [
+            (key.cache_id, x.limits) for key, x in self._plans.items() if self._is_published(key)
+        ]
+
+    def _reset_costs(self, layout_keys: Collection[tasks.LayoutKey]) -> None:
+        for key, plan in self._plans.items():
+            if (
+                plan.limits.filtered
+                and (key.cache_id, plan.limits.filtered.layout_id) in layout_keys
+            ):
+                self._reset_cost(key, plan)
+
+    def _reset_cost(self, key: StatisticKey, plan: _Plan) -> None:
+        """Start again from the first estimate for the tiles that the plan's runs now read."""
+        limits, filtered = plan.limits, plan.limits.filtered
+        if filtered and (key.cache_id, filtered.layout_id) in self._layout_offers.usable_keys:
+            limits = replace(limits, segment_seconds=filtered.segment_seconds)
+        plan.statistic.cost = ScanCost.create_prior(limits)
+
     async def _map_on_workers(self, replica: str, task: tasks.MapArrays) -> None:
         if not task.unmaps_all:
             await self.wait_until_idle()
@@ -432,6 +470,9 @@ class ComputeDriver:
             self._plans.popitem(last=False)
         if not self._is_published(key):
             return
+        if plan.limits.filtered:
+            self._reset_cost(key, plan)
+            self._layout_offers.has_changed.set()
         groups = self._placed_groups.get(key.cache_id)
         if groups is not None and groups.issuperset(plan.limits.array_groups):
             self._place_plan(key, plan)

@@ -82,6 +82,11 @@ def divide_memory(memory_bytes: int, worker_count: int) -> tuple[int, ...]:
     return tuple(shares)
 
 
+def round_available_bytes(memory_bytes: int, available_bytes: float) -> int:
+    """Round down, so that no plan's need can be tuned to a small change of available_bytes."""
+    return int(min(available_bytes, 2 * memory_bytes)) // _STEP_BYTES * _STEP_BYTES
+
+
 def divide_available_memory(
     memory_bytes: int, available_bytes: float, worker_count: int
 ) -> tuple[int, ...]:
@@ -90,8 +95,7 @@ def divide_available_memory(
     The first workers get those. The others keep enough for an ordinary plan, even if it is missing.
     Worker 0 also gets what remains after all shares, so that a lower worker_count fits any plan.
     """
-    # Rounded, so that no plan's need can be tuned to a small change of available_bytes.
-    spare_bytes = int(min(available_bytes, 2 * memory_bytes)) // _STEP_BYTES * _STEP_BYTES
+    spare_bytes = round_available_bytes(memory_bytes, available_bytes)
     shares = []
     for share in divide_memory(memory_bytes, worker_count):
         shares.append(min(share, max(spare_bytes, ORDINARY_PLAN_BYTES)))

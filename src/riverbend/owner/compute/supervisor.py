@@ -148,9 +148,11 @@ class WorkerSupervisor:
     def hold_workers(self, worker_indexes: Iterable[int]) -> Iterator[None]:
         """Delay call_worker for these workers, whose reply would show when their scans end."""
         self._holds = dict.fromkeys(worker_indexes, released := asyncio.Event())
+        self.arrays.filtered_loader.suspend_derivations()
         try:
             yield
         finally:
+            self.arrays.filtered_loader.resume_derivations()
             self._holds = {}
             released.set()
 

@@ -18,6 +18,7 @@ from riverbend.protocol.encoding import Count, Name, Signed
 from riverbend.protocol.ledger import IntegrationEntry
 from riverbend.protocol.owner_calls import FileName, SnapshotId
 from riverbend.storage.array_groups import ArrayGroup
+from riverbend.storage.tiles.filtered_layouts import MIN_LAYOUT_ID, FilteredLayout
 from riverbend.storage.tiles.version import TILE_VERSION
 from riverbend.system.errors import RiverbendError
 
@@ -29,6 +30,8 @@ CacheId = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}", max_length=512)]
 _SNAPSHOT_ID_LENGTH = 64
 # A CacheId, the index of a segment, and the number of an array group.
 ChunkKey = tuple[str, int, int]
+# A CacheId, and the id of a filtered layout, which is the third item of its chunks' keys.
+LayoutKey = tuple[str, int]
 
 
 def get_snapshot_id(cache_id: str) -> str:
@@ -73,6 +76,16 @@ class VerifyIntegration(Call[None], frozen=True):
     max_compilation_seconds: _Seconds = 0.0
 
 
+class FilteredPlan(NamedTuple):
+    """A plan's filtered layout. segment_seconds replaces that of PlanLimits where it is read."""
+
+    layout_id: Count
+    layout: FilteredLayout
+    segment_seconds: float
+    # A nominal size.
+    segment_bytes: Annotated[int, msgspec.Meta(ge=1)]
+
+
 class PlanLimits(msgspec.Struct, frozen=True, array_like=True):
     """What the scheduler knows of a plan. Only segment_count depends on the data."""
 
@@ -88,6 +101,7 @@ class PlanLimits(msgspec.Struct, frozen=True, array_like=True):
     value_count: int = 0
     # A guess of one run's CPU time for each segment, from the plan alone, or 0 without one.
     segment_seconds: float = 0.0
+    filtered: FilteredPlan | None = None
 
     @property
     def array_groups(self) -> dict[int, ArrayGroup]:
@@ -158,6 +172,8 @@ class ComputePartials(Call[Computed], frozen=True):
     tile_version: Count = TILE_VERSION
     # What the leader's noise hides. Another processor may have slower kernels than the planner's.
     patient_seconds: _Seconds = 1e7
+    # That of PlanLimits.filtered, or 0. The node sends the worker those of its chunks that it has.
+    filtered_layout_id: Count = 0
 
     def __post_init__(self) -> None:
         if self.part_index >= self.part_count:
@@ -240,6 +256,28 @@ class SelectArrays(Call[bool], frozen=True):
     selections: dict[CacheId, ArraySelection]
     # The min_memory_bytes of large plans that have runs. The chunks leave a worker that much.
     plan_sizes: frozenset[Count] = frozenset()
+
+
+class LayoutOffer(NamedTuple):
+    """A filtered layout that a replica may derive. Those with a higher priority come first."""
+
+    cache_id: CacheId
+    layout_id: Annotated[int, msgspec.Meta(ge=MIN_LAYOUT_ID)]
+    layout: FilteredLayout
+    priority: float
+
+
+class LayoutStatus(NamedTuple):
+    """The offered layouts that a replica has for all segments, and whether it needs no more."""
+
+    ready: list[LayoutKey]
+    is_done: bool
+
+
+class OfferLayouts(Call[LayoutStatus], frozen=True):
+    """Have a replica derive the layouts that fit its spare memory, if it is idle."""
+
+    offers: list[LayoutOffer]
 
 
 class PeerStatus(msgspec.Struct, frozen=True):

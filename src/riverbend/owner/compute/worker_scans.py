@@ -21,7 +21,7 @@ from riverbend.query.render.expression_sql import Parameters
 _Result = TypeVar("_Result")
 # setitimer takes 0 to mean no timer.
 _MIN_TIMER_SECONDS = 1e-6
-# The CPU time and the elapsed time that planning may spend on binding.
+# The CPU time and the elapsed time that planning may spend on each optional step.
 _PLANNING_LIMITS = 0.5, 2.0
 # For each run, its exact values and then the number of patients whom engine errors left out.
 ExactValues = list[NDArray[np.int64]]
@@ -107,12 +107,18 @@ def scan_in_duckdb(
     return ScanOutcome(values or [], *(_read_clocks() - start_times).tolist())
 
 
+def call_within_planning_limits(function: Callable[[], _Result]) -> _Result | None:
+    """Return the result of function, or None if it is slow or fails."""
+    with contextlib.suppress(Exception):
+        return _call_within_limits(_PLANNING_LIMITS, lambda _: function())
+    return None
+
+
 def bind_constants(statistic: CompiledStatistic, domains: Mapping[str, ParameterDomain]) -> None:
     """Derive the tables that no parameter affects, unless that is slow, so that no run has to."""
+    parameters = decode_parameters(domains, get_first_parameters(domains))
     # A run repeats a binding that fails.
-    with contextlib.suppress(Exception):
-        parameters = decode_parameters(domains, get_first_parameters(domains))
-        _call_within_limits(_PLANNING_LIMITS, lambda _: BoundRun(statistic, parameters))
+    call_within_planning_limits(lambda: BoundRun(statistic, parameters))
 
 
 class CompiledScan:

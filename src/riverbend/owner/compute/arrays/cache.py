@@ -16,6 +16,7 @@ from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator,
 from typing import NoReturn
 
 from riverbend.owner.compute import tasks
+from riverbend.owner.compute.arrays.filtered_loader import FilteredLoader
 from riverbend.owner.compute.arrays.kept_chunks import KeptChunks, RecoveredChunk
 from riverbend.owner.compute.arrays.load_padding import LoadPadding, create_mapping_padding
 from riverbend.owner.compute.arrays.selection_file import read_selections, write_selections
@@ -23,6 +24,7 @@ from riverbend.owner.compute.memory_shares import (
     choose_data_bytes,
     choose_worker_count,
     limit_data_bytes,
+    round_available_bytes,
 )
 from riverbend.owner.compute.tasks import ChunkKey
 from riverbend.owner.snapshots import SnapshotStore
@@ -35,7 +37,8 @@ from riverbend.storage.format import SnapshotError
 from riverbend.storage.sealed_chunks import EXHAUSTION_ERRORS, SealedChunk, close_unused_chunks
 from riverbend.storage.thresholds import is_small_snapshot
 from riverbend.storage.tiles.chunks import derive_chunks
-from riverbend.storage.tiles.groups import list_chunk_groups
+from riverbend.storage.tiles.filtered_layouts import MIN_LAYOUT_ID
+from riverbend.storage.tiles.groups import count_segment_bytes, list_chunk_groups
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.cores import count_cores
 from riverbend.system.errors import InvalidRequestError, RiverbendError, UnavailableError
@@ -113,6 +116,7 @@ class ArrayCache:
         self._load_tasks: set[asyncio.Task[None]] = set()
         self._has_chunks = asyncio.Event()
         self._kept_chunks = KeptChunks(config.verification_directory)
+        self.filtered_loader = FilteredLoader(self, snapshots, self._padding, self._thread_count)
         snapshots.on_start = self._restore_selections
 
     def get_capacity(self) -> tasks.ArrayCapacity:
@@ -175,7 +179,63 @@ class ArrayCache:
         if missing := [key for key in keys if key not in self._loads]:
             self._start_loads(self._add_chunks(missing))
             self._free_capacity(set(keys), may_evict_preferred=True)
+        if task.filtered_layout_id:
+            filtered_keys = _list_keys(cache_id, segment_indexes, (task.filtered_layout_id,))
+            keys += filter(self._loads.__contains__, filtered_keys)
         return {key: self._loads[key] for key in keys}
+
+    def has_selection(self, cache_id: str) -> bool:
+        """Tell whether the last selections have any chunks of a snapshot."""
+        return cache_id in self._selections
+
+    def is_loading(self) -> bool:
+        """Tell whether a load, other than of a filtered layout, is before its padded end."""
+        return bool(self._load_tasks)
+
+    def list_filtered_keys(self) -> list[ChunkKey]:
+        """Return the chunks of filtered layouts, all of which are loaded, the oldest first."""
+        return [key for key in self._loads if key[2] >= MIN_LAYOUT_ID]
+
+    def count_spare_capacity(self) -> tuple[int, int]:
+        """Return the nominal bytes and the chunks that filtered layouts may take.
+
+        That leaves room for all other tiles of the selected snapshots, read or not.
+        """
+        byte_count = chunk_count = 0
+        for snapshot_id in map(tasks.get_snapshot_id, self._selections):
+            if self._snapshots.has_snapshot(snapshot_id):
+                manifest = self._snapshots.get_manifest(snapshot_id)
+                byte_count += len(manifest.segments) * count_segment_bytes(manifest.schema)
+                chunk_count += len(manifest.segments) * len(list_chunk_groups(manifest.schema))
+        if self._shares_cores or not byte_count:
+            return 0, 0
+        filtered_keys = self.list_filtered_keys()
+        byte_count = max(byte_count, self.nominal_bytes - self._count_bytes(filtered_keys))
+        available_bytes = round_available_bytes(self._memory_bytes, self.measure_available_bytes())
+        max_bytes = min(self._max_bytes, choose_data_bytes(available_bytes, self._thread_count))
+        return max_bytes - byte_count, self._max_count - chunk_count
+
+    def _count_bytes(self, keys: Iterable[ChunkKey]) -> int:
+        return sum(count_nominal_bytes([self._groups[key[:2]][key[2]]]) for key in keys)
+
+    def evict_filtered_chunks(
+        self, byte_count: int, chunk_count: int, kept_keys: Collection[ChunkKey]
+    ) -> None:
+        """Evict filtered layouts beside kept_keys, until that many more bytes and chunks fit."""
+        (spare_bytes, spare_count), keys = self.count_spare_capacity(), self.list_filtered_keys()
+        spare_bytes, spare_count = spare_bytes - self._count_bytes(keys), spare_count - len(keys)
+        for key in keys:
+            if key not in kept_keys and (spare_bytes < byte_count or spare_count < chunk_count):
+                spare_bytes, spare_count = spare_bytes + self._count_bytes([key]), spare_count + 1
+                self._evict_chunk(key)
+
+    def add_filtered_chunk(self, key: ChunkKey, group: ArrayGroup, chunk: SealedChunk) -> None:
+        """Add a chunk at the padded end of its derivation."""
+        self._loads[key] = asyncio.get_running_loop().create_future()
+        self._loads[key].set_result(chunk)
+        self._set_group(key, group)
+        self.real_bytes += chunk.size
+        self._has_chunks.set()
 
     def select_arrays(self, call: tasks.SelectArrays, worker_count: int) -> bool:
         """Answer SelectArrays."""
@@ -184,6 +244,7 @@ class ArrayCache:
             sizes = self._memory_bytes, self.measure_available_bytes(), worker_count
             max_bytes = min(limit_data_bytes(*sizes, call.plan_sizes), self._configured_bytes)
             self._max_bytes, self._plan_sizes = int(max_bytes), call.plan_sizes
+            self.filtered_loader.interrupt_derivations()
         self._has_leader_selected = True
         if has_changed:
             arguments = self._selection_directory, call.selections
@@ -228,6 +289,7 @@ class ArrayCache:
 
     def discard_snapshot(self, id_prefix: str) -> None:
         """Evict the chunks of a deleted snapshot's id, or of a replaced import's CacheId."""
+        self.filtered_loader.interrupt_derivations()
         for key in [key for key in self._loads if key[0].startswith(id_prefix)]:
             self._evict_chunk(key)
 
@@ -311,10 +373,14 @@ class ArrayCache:
         """Evict other replicas' segments, and then the least used groups, last segment first.
 
         Scans are cyclic, so evicting the least recently used chunk would make every one miss.
-        The segments of the last job go last.
+        The segments of the last job go last. Filtered layouts go first, the newest first.
         """
         if not self._is_over_capacity():
             return
+        for key in reversed(self.list_filtered_keys()):
+            self._evict_chunk(key)
+            if not self._is_over_capacity():
+                return
         preferred_keys = {
             key
             for cache_id, item in self._selections.items()
@@ -349,6 +415,7 @@ class ArrayCache:
                 self._set_group(key, groups[key[2]])
                 self._loads[key] = loads[key]
             self._has_chunks.set()
+            self.filtered_loader.interrupt_derivations()
         return loads
 
     def _evict_chunk(self, key: ChunkKey) -> None:
@@ -430,7 +497,7 @@ class ArrayCache:
                 byte_count = int(byte_count * _SMALL_LOAD_SHARE)
             await self._complete_loads(entries, byte_count, read_in_thread)
         except Exception as cause:
-            error = self._report_failure(snapshot_id, cause)
+            error = self.report_failure(snapshot_id, cause)
             for key, (load, _) in entries.items():
                 complete_future(load, None, error)
                 if self.is_cached(key, load):
@@ -462,7 +529,8 @@ class ArrayCache:
                     self._kept_chunks.add_chunk(key, chunk)
             complete_future(load, chunk)
 
-    def _report_failure(self, snapshot_id: str, cause: Exception) -> RiverbendError:
+    def report_failure(self, snapshot_id: str, cause: Exception) -> RiverbendError:
+        """Log why a load failed, call on_damage if that is why, and return the error for jobs."""
         number = getattr(cause, "errno", None)
         _logger.error("a load failed", extra={"cause": type(cause).__name__, "errno": number})
         is_read_error = isinstance(cause, OSError) and cause.errno not in EXHAUSTION_ERRORS

@@ -13,6 +13,7 @@ from riverbend.owner.compute.arrays.load_padding import create_mapping_padding
 from riverbend.storage.array_groups import ArrayGroup, count_nominal_bytes
 from riverbend.storage.sealed_chunks import map_chunk
 from riverbend.storage.snapshot import Snapshot, read_manifest
+from riverbend.storage.tiles.filtered_layouts import MIN_LAYOUT_ID
 from riverbend.storage.tiles.groups import list_chunk_groups
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.processes import receive_descriptors
@@ -81,6 +82,9 @@ class WorkerChunks:
     def _map_chunk(self, key: tasks.ChunkKey, descriptor: int) -> _MappedChunk:
         cache_id, index, number = key
         snapshot = self.open_snapshot(cache_id)
+        if number >= MIN_LAYOUT_ID:
+            layout, detach_arrays = snapshot.attach_filtered_chunk(index, map_chunk(descriptor))
+            return _MappedChunk(snapshot, layout.create_group(snapshot.schema), detach_arrays)
         group = list_chunk_groups(snapshot.schema)[number]
         detach_arrays = snapshot.attach_chunk(index, group, map_chunk(descriptor))
         return _MappedChunk(snapshot, group, detach_arrays)
