@@ -42,6 +42,8 @@ async def submit_runs(deployment, workload, arguments):
     generator = random.Random(arguments.seed)
     low, high = (round(epsilon * UNIT) for epsilon in arguments.epsilon)
     workload.epsilon = high
+    submit_request = workload.submit_request
+    workload.submit_request = lambda datasets, _: submit_request(datasets, arguments.runs)
     await workload.set_up()
     for owner in deployment.owners:
         policy = {"accountant": "basic", "budget": 50 * UNIT, "escrow_allowance": UNIT // 2}
@@ -115,6 +117,7 @@ def simulate_runs(arguments):
         deployment = Deployment(simulation, Shape(10**7, dict.fromkeys(["hub", *names], 3)))
         stack.callback(deployment.close)
         deployment.compute_seconds = 0.0001
+        deployment.envelope_padding = bytes(arguments.envelope_bytes)
         deployment.max_open_run_count = deployment.archive_run_count = 10_000
         simulation.network.latency_seconds = arguments.local_round_trip / 2
         for group in deployment.groups.values():
@@ -136,6 +139,7 @@ def main():
     parser.add_argument("--epsilon", type=float, nargs=2, default=(0.005, 0.02))
     parser.add_argument("--scan", type=float, default=0.02, help="the least seconds of each scan")
     parser.add_argument("--scan-spread", type=float, default=0.0, help="the most further seconds")
+    parser.add_argument("--envelope-bytes", type=int, default=2000)
     parser.add_argument("--sync", type=float, default=0.003, help="seconds per fsync")
     parser.add_argument("--round-trip", type=float, default=0.03, help="seconds, to the hub")
     parser.add_argument("--local-round-trip", type=float, default=0.002, help="inside a site")

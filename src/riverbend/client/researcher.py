@@ -464,7 +464,7 @@ class ResearcherClient(RunSender):
             await self._check_question(document, parameters, binding)
             return await self.resume_run(binding.run_id)
         # No submission follows, since the hub can lose the result again and compute another.
-        if record := await self._return_stored_run(run_id):
+        if idempotency_key is not None and (record := await self._return_stored_run(run_id)):
             # A read by the key's run id has stored the check that binds it.
             if binding := self._read_binding(run_id, build_status(record)):
                 await self._check_question(document, parameters, binding)

@@ -145,15 +145,17 @@ class ResultStore:
             (self._directory / _get_fit_file_name(question_id, fit_id)).unlink()
 
     def _load_file(self, file_name: str, value_type: type[_Value]) -> _Value | None:
-        path = self._directory / file_name
+        # A run looks for its record three times, and pathlib would triple the time of a miss.
+        path = os.path.join(self._directory, file_name)
         with contextlib.suppress(OSError):
-            data = path.read_bytes()
+            with open(path, "rb") as file:
+                data = file.read()
             content = data[_CONTENT_OFFSET:]
             if data[:_CONTENT_OFFSET] == _HEADER + hashlib.sha256(content).digest():
                 return decode(content, value_type)
             if _HEADER.startswith(data[: len(_HEADER)]):
                 # It is torn or damaged, and not of a later format, so a new copy may replace it.
-                path.unlink()
+                os.unlink(path)
         return None
 
     def _save_file(self, file_name: str, value: object, may_replace: bool = True) -> None:
