@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from riverbend.consensus.replica import Replica
 from riverbend.owner.compute import tasks
 from riverbend.owner.leader.years import get_utc_day
-from riverbend.system.configuration import NodeConfig
+from riverbend.system.configuration import Member, NodeConfig
 from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.transport.endpoint import Endpoint
 from riverbend.transport.identity import Credentials
@@ -55,6 +55,8 @@ class Peers:
     # Called when a peer has answered a status call, or failed to.
     on_status: Callable[[], None] = lambda: None
     _peers: dict[str, Peer] = field(default_factory=dict)
+    # The members that _peers reflects.
+    _members: list[Member] = field(default_factory=list)
 
     def is_leader(self) -> bool:
         """Tell whether this replica leads the group."""
@@ -62,7 +64,12 @@ class Peers:
 
     def list_peers(self) -> list[Peer]:
         """Return the current members other than this replica."""
-        members, own_name = self._replica.members, self._config.name
+        if (members := self._replica.members) != self._members:
+            self._follow_members(members)
+        return list(self._peers.values())
+
+    def _follow_members(self, members: list[Member]) -> None:
+        self._members, own_name = members, self._config.name
         # This replica may have the address of the dead member that it replaces.
         own_addresses = [m.address for m in members if m.name == own_name]
         addresses = [m.address for m in members if m.address not in own_addresses]
@@ -70,7 +77,6 @@ class Peers:
             self._peers.pop(address).endpoint.close()
         for address in set(addresses) - self._peers.keys():
             self._peers[address] = Peer(self.create_endpoint(address))
-        return list(self._peers.values())
 
     def list_replicas(self) -> list[str]:
         """Return each member's address, or "" for this replica, in the order of their names."""

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+from collections.abc import Callable
 from typing import Annotated, Any, TypeVar
 
 import msgspec
@@ -19,9 +20,9 @@ Reason = Annotated[str, msgspec.Meta(max_length=MAX_REASON_LENGTH)]
 encode = msgspec.msgpack.Encoder(order="deterministic").encode
 
 
-@functools.cache
-def _get_decoder(value_type: Any) -> "msgspec.msgpack.Decoder[Any]":
-    return msgspec.msgpack.Decoder(value_type)
+_get_decoder: "Callable[[Any], msgspec.msgpack.Decoder[Any]]" = functools.cache(
+    msgspec.msgpack.Decoder
+)
 
 
 def prepare_decoders(base: type[msgspec.Struct] = msgspec.Struct) -> None:
@@ -35,16 +36,15 @@ def prepare_decoders(base: type[msgspec.Struct] = msgspec.Struct) -> None:
 
 def decode(data: bytes, value_type: type[T]) -> T:
     """Decode data as value_type, or raise InvalidRequestError."""
-    value: T = decode_union(data, value_type)
+    try:
+        value: T = _get_decoder(value_type).decode(data)
+    except (ValueError, RecursionError, OverflowError, msgspec.DecodeError) as error:
+        raise InvalidRequestError(f"malformed message: {error!s:.1000}") from None
     return value
 
 
-def decode_union(data: bytes, value_type: Any) -> Any:
-    """Decode data as a type expression that is not a class, such as a tagged union."""
-    try:
-        return _get_decoder(value_type).decode(data)
-    except (ValueError, RecursionError, OverflowError, msgspec.DecodeError) as error:
-        raise InvalidRequestError(f"malformed message: {error!s:.1000}") from None
+# For a type expression that is not a class, such as a tagged union.
+decode_union: Callable[[bytes, Any], Any] = decode
 
 
 class Signed(msgspec.Struct, frozen=True, array_like=True):

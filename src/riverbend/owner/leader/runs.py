@@ -124,18 +124,23 @@ class RunServer:
         except InvalidRequestError:
             _logger.error("the hub sent a malformed run")
             return
-        run_id, deadline = run.compute_id(), answered_at + open_run.remaining_seconds
+        deadline = answered_at + open_run.remaining_seconds
         margin_seconds = min(_ENVELOPE_MARGIN_SECONDS, open_run.remaining_seconds / 20)
         expiry_time = deadline - margin_seconds
         deadline -= min(_HOLD_MARGIN_SECONDS, run.deadline_milliseconds / 10_000)
         hospital = self._credentials.identity.group
-        datasets = [dataset for dataset in run.datasets if get_owner(dataset) == hospital]
-        if len(datasets) == 1 and run_id not in self._run_ids and deadline > self._link.get_time():
-            self._run_ids.add(run_id)
-            record_step("pulled", [run_id])
+        # The first test is far cheaper, and a run can name a thousand hospitals.
+        datasets = [
+            name for name in run.datasets if hospital in name if get_owner(name) == hospital
+        ]
+        if len(datasets) != 1 or deadline <= self._link.get_time():
+            return
+        terms = RunTerms.from_document(run, datasets[0], open_run.follows_loss)
+        if terms.run_id not in self._run_ids:
+            self._run_ids.add(terms.run_id)
+            record_step("pulled", [terms.run_id])
             self._queue.expects_holds = True
             self._costs.record_run(run.request_id, datasets[0])
-            terms = RunTerms.from_document(run, datasets[0], open_run.follows_loss)
             offer = _Offer(open_run.run, run, terms, deadline, expiry_time)
             self._link.tasks.create_task(self._serve_run(offer, open_run.sequence))
 
@@ -195,7 +200,8 @@ class RunServer:
         if isinstance(command, str):
             return command
         # A scan can outlast the last day of its request.
-        command = replace(command, terms=replace(command.terms, day=self._get_latest_day()))
+        if (day := self._get_latest_day()) != command.terms.day:
+            command = replace(command, terms=replace(command.terms, day=day))
         submitted_at = offer.deadline - offer.run.deadline_milliseconds / 1000
         return await self._queue.submit_hold(command, submitted_at, offer.deadline)
 
