@@ -147,6 +147,10 @@ class Tally:
         self._capacity = _FLUSH_ROW_COUNT + function.lane_count * max_row_count
         self._max_row_count, self._length = max_row_count, Counter(ZERO, function.entry)
         length, bits = self._length.read_count(), mask.pack_bits()
+        # A store that spans cache lines is slower. So that one kept row does not slow all later
+        # steps without any, those write to whole lines past the queue.
+        spare_index = self._capacity + -self._capacity % function.lane_count
+        index = length if function.skips_steps else bits.choose(length, spare_index)
         for value in values:
             is_narrow = function.instruction_set != "portable" and value.high < 2**16
             element: Element = "i16" if is_narrow else "i32"
@@ -154,7 +158,7 @@ class Tally:
             queue = allocate_scratch((self._capacity + _PLANE_BITS) * size)
             self._queues.append((queue, Value("", element, 0, value.high)))
             _compress_lanes(
-                value.convert(element), element, bits, compute_address(queue, length, size)
+                value.convert(element), element, bits, compute_address(queue, index, size)
             )
         self._length.write_count((length + bits.count_bits()).limit(self._capacity))
 
