@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from riverbend.engine.compiled import program as program_module
+from riverbend.engine.compiled.ir import derived
 from riverbend.engine.compiled.passes import BoundRun
 from riverbend.engine.compiled.program import CYCLE_SECONDS
 from riverbend.query.compiler import compile_statistic
@@ -135,7 +136,7 @@ def test_a_pool_is_within_its_fixed_time_which_one_patient_changes_by_at_most_p(
     assert (
         np.subtract(executed_seconds, fixed_seconds) <= kernel.read_cycles * CYCLE_SECONDS
     ).all()
-    assert np.diff(fixed_seconds).max() <= kernel.count_heavy_patient_seconds() + 1e-12
+    assert np.diff(fixed_seconds).max() <= kernel.count_heavy_patient_seconds()
     assert kernel.count_heavy_patient_seconds() <= compiled.count_scan_seconds()
     assert np.abs(np.diff(executed_seconds)).max() <= compiled.count_scan_seconds()
 
@@ -155,3 +156,16 @@ def test_only_the_heights_decide_the_fixed_code(name, tmp_path):
     program = CountingProgram(compile_statistic(statistic, snapshots[0].schema), {}, snapshots[0])
     durations = {program.measure_seconds(item, {}, "light")[0] for item in snapshots}
     assert len(durations) == 1 and durations.pop() > 0
+
+
+@pytest.mark.parametrize(("slowdown", "expected_factor"), [(0.5, 1), (1, 1), (4, 4)])
+def test_a_slower_core_lengthens_the_padding_of_binding(slowdown, expected_factor, monkeypatch):
+    def read_clock():
+        clock[0] += slowdown * derived._PROBE_SECONDS
+        return clock[0]
+
+    clock, arguments = [0.0], (sorted, [["a"]], [100_000])
+    monkeypatch.setattr(derived.time, "thread_time", read_clock)
+    assert derived.call_padded(*arguments) == (["a"], 100_000)
+    expected = expected_factor * derived.count_cost(*arguments).seconds
+    assert clock[0] == pytest.approx(expected, rel=0.01)

@@ -57,6 +57,8 @@ _EMPTY_LANE_CYCLES = 1000
 _CALL_CYCLES, _COLD_INSTRUCTION_CYCLES = 2500, 8
 # Linux's number. A client emits IR on other systems too.
 _CLOCK_MONOTONIC = 1
+# What one heavy patient's rows add to the code after the spin, by evicting its cache lines.
+_EVICTION_CYCLES = 7500
 DRIVER_NAME = "scan_blocks"
 _POINTERS = ("arrays", "arguments", "totals", "scratch")
 _INTEGERS = ("first_tile", "end_tile", "min_step_count")
@@ -122,9 +124,9 @@ class Kernel(NamedTuple):
         return cycles * CYCLE_SECONDS + step_count * self.count_step_seconds()
 
     def count_heavy_patient_seconds(self) -> float:
-        """Return the most that one patient adds to count_heavy_seconds."""
+        """Return the most that one patient adds to count_heavy_seconds and to the code after it."""
         seconds = self.count_tile_seconds() + (self.constant_cycles + _CALL_CYCLES) * CYCLE_SECONDS
-        return seconds / LANE_COUNT
+        return seconds / LANE_COUNT + _EVICTION_CYCLES * CYCLE_SECONDS
 
     def count_patient_seconds(self) -> float:
         """Return the most time that one patient adds to the tiles of the kernel.

@@ -27,6 +27,8 @@ _RESULT_ENTRY_COUNT = 32
 LIST_ENTRY_SECONDS, ARRAY_ENTRY_SECONDS = 2e-7, 2e-8
 # The most time of a call with empty arguments. NumPy takes the second.
 CALL_SECONDS, ARRAY_CALL_SECONDS = 2e-5, 2e-4
+# Formatting this many numbers takes this long on the slowest core for which the counts hold.
+_PROBE_ENTRY_COUNT, _PROBE_SECONDS = 32, 4e-6
 _calls = weakref.WeakValueDictionary[Hashable, Any]()
 # By table and column.
 StoredTexts = Mapping[tuple[str, str], Sequence[str]]
@@ -182,12 +184,24 @@ def count_cost(function: object, arguments: Sequence[Any], lengths: Sequence[int
     return _cost_models.get(function, count_pass_cost)(arguments, lengths)
 
 
+def _measure_slowdown() -> float:
+    """Return how many times slower this core is than the counts assume, and at least 1.
+
+    Call it before any private work, whose effect on the probe the padding would multiply.
+    """
+    times = [time.thread_time()]
+    for _ in range(2):
+        list(map(str, range(_PROBE_ENTRY_COUNT)))
+        times.append(time.thread_time())
+    return max(min(times[1] - times[0], times[2] - times[1]) / _PROBE_SECONDS, 1)
+
+
 def call_padded(
     function: Callable[..., Any], arguments: Sequence[Any], lengths: Sequence[int]
 ) -> tuple[Any, int]:
     """Return the result of a call and the bound on its length, after the CPU time of its Cost."""
     cost = count_cost(function, arguments, lengths)
-    end_time = cost.seconds and time.thread_time() + cost.seconds
+    end_time = cost.seconds and cost.seconds * _measure_slowdown() + time.thread_time()
     result = function(*arguments)
     while end_time and time.thread_time() < end_time:
         pass

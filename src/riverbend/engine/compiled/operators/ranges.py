@@ -42,7 +42,9 @@ from riverbend.model.expressions import Expression
 from riverbend.model.relations import Aggregate, SortKey
 
 # A search first compares with up to this many evenly spaced steps, which needs no gather.
-_MAX_PIVOT_COUNT, _GROUP_SIZE = 64, 4
+_MAX_PIVOT_COUNT, _GROUP_SIZE = 32, 4
+# Each further level gathers one node, which has up to this many rows' words in one integer.
+_MAX_NODE_WORD_COUNT, _NODE_BITS = 4, 63
 # Up to this many steps, comparing with all of them is cheaper than a search.
 MAX_UNORDERED_STEP_COUNT = 128
 # Codes like those of a row, and the lanes in which the rows with equal codes precede them.
@@ -130,17 +132,71 @@ class SearchTable:
                     register.write_value(word, row.mask)
                 self._arrays.store_words(step, [register.read_value() for register in registers])
         _end_records(self._arrays, self._length, words)
-        self._pivots, self._pivot_count, self._level_count = self._arrays, self._length, ZERO
-        if self._max_length > self._max_pivot_count:
-            self._level_count = (
-                (self._length - (self._length > 0)) // self._max_pivot_count
-            ).compute_bit_length()
-            self._pivots = WordArrays(len(words), len(words), self._max_pivot_count + _GROUP_SIZE)
-            self._pivot_count = (self._length >> self._level_count).limit(self._max_pivot_count)
-            with loop_over(self._pivot_count, self._max_pivot_count) as index:
-                step = ((index + 1) << self._level_count) - 1
-                self._pivots.store_words(index, self._arrays.load_words(step))
-            _end_records(self._pivots, self._pivot_count, words)
+        self._pivots, self._pivot_count, self._word_bits = self._arrays, self._length, 0
+        self._fanout, self._max_level_count = 2, 0
+        if len(words) == 1 and get_function().lane_count > 1:
+            self._word_bits = words[0].high.bit_length()
+            self._fanout = 1 + min(max(_NODE_BITS // self._word_bits, 1), _MAX_NODE_WORD_COUNT)
+        while self._max_length // self._fanout**self._max_level_count > self._max_pivot_count:
+            self._max_level_count += 1
+        if self._max_level_count:
+            self._store_pivots(words)
+        if self._max_level_count and self._fanout > 2:
+            self._store_nodes()
+
+    def _store_pivots(self, template: Sequence[Value]) -> None:
+        """Keep each row that ends a stride, which is a power of the fanout."""
+        self._stride, self._level_count = ONE, ZERO
+        for _ in range(self._max_level_count):
+            is_long = self._pivot_count > self._max_pivot_count
+            self._pivot_count = is_long.choose(self._pivot_count // self._fanout, self._pivot_count)
+            self._stride = is_long.choose(self._stride * self._fanout, self._stride)
+            self._level_count += is_long
+        self._pivots = WordArrays(len(template), len(template), self._max_pivot_count + _GROUP_SIZE)
+        with loop_over(self._pivot_count, self._max_pivot_count) as index:
+            self._pivots.store_words(index, self._arrays.load_words((index + 1) * self._stride - 1))
+        _end_records(self._pivots, self._pivot_count, template)
+
+    @contextlib.contextmanager
+    def _loop_over_levels(self) -> Iterator[tuple[Scalar, Scalar, Scalar]]:
+        """Yield the distance of the rows that a level compares, its first node and their number."""
+        counters = Counter(self._stride), Counter(), Counter(self._pivot_count + 1)
+        with loop_over(self._level_count, self._max_level_count):
+            stride, first, count = (counter.read_count() for counter in counters)
+            following = stride // self._fanout, first + count, count * self._fanout
+            for counter, value in zip(counters, following, strict=True):
+                counter.write_count(value)
+            yield following[0], first, count
+
+    def _store_nodes(self) -> None:
+        """A node has the rows that divide its range of steps into fanout equal ones."""
+        word_count, max_stride = self._fanout - 1, self._fanout**self._max_level_count
+        max_count = (self._max_length + max_stride) // word_count
+        self._nodes, max_node = ValueArray(max_count), 2 ** (word_count * self._word_bits) - 1
+        with (
+            self._loop_over_levels() as (distance, first, count),
+            loop_over(count, max_count / self._max_level_count) as index,
+        ):
+            node = to_value(0)
+            for number in range(word_count):
+                step = ((index * self._fanout + number + 1) * distance - 1).limit(self._length)
+                word = self._arrays.load_word(step, 0)
+                word = apply_bits("shl", word, number * self._word_bits, max_node)
+                node = apply_bits("or", node, word, max_node) if number else word
+            self._nodes.store_value(first + index, node)
+
+    def _gather_node(self, index: Value, distance: Scalar, first: Scalar) -> list[list[Value]]:
+        """Return the records of the node with index in its level."""
+        high = 4 * self._max_length
+        if self._fanout == 2:
+            factor = broadcast_scalar(distance, 1, high)
+            step = apply_bits("sub", apply_bits("mul", index * 2 + 1, factor, high), 1, high)
+            step = compute_minimum(step, broadcast_scalar(self._length, 0, high))
+            return [self._arrays.gather_words(step)]
+        node = self._nodes.gather_value(index + broadcast_scalar(first, 0, self._max_length))
+        all_ones, shifts = 2**self._word_bits - 1, range(0, node.high.bit_length(), self._word_bits)
+        words = (apply_bits("lshr", node, x, node.high) if x else node for x in shifts)
+        return [[apply_bits("and", word, all_ones, all_ones)] for word in words]
 
     def test_interval(self, start: Value, end: Value) -> Mask:
         """Return the lanes with a word that is at least start and below end. Rows have one."""
@@ -154,26 +210,19 @@ class SearchTable:
     def _count_words(self, packed: Sequence[Sequence[Value]]) -> list[Value]:
         max_length, max_pivot_count = self._max_length, min(self._max_length, self._max_pivot_count)
         with _loop_over_groups(self._pivots, self._pivot_count, max_pivot_count) as records:
-            counts = [create_integer_register(0, 2 * max_length) for _ in packed]
+            counts = [create_integer_register(0, max_length) for _ in packed]
             for (count, target), words in itertools.product(
                 zip(counts, packed, strict=True), records
             ):
                 count.add_value(to_value(1), test_words_less(words, target))
-        if max_length > self._max_pivot_count:
-            stride, length = (
-                broadcast_scalar(x, 0, max_length) for x in (ONE << self._level_count, self._length)
-            )
-            for count in counts:
-                count.write_value(apply_bits("mul", count.read_value(), stride, 2 * max_length))
-            max_level_count = ((max_length - 1) // self._max_pivot_count).bit_length()
-            with loop_over(self._level_count, max_level_count, is_reversed=True) as level:
-                distance = broadcast_scalar(ONE << level, 1, max_length)
+        if self._max_level_count:
+            with self._loop_over_levels() as (distance, first, _):
                 for count, target in zip(counts, packed, strict=True):
-                    steps = compute_minimum(count.read_value() + (distance - 1), length)
-                    count.add_value(
-                        distance, test_words_less(self._arrays.gather_words(steps), target)
-                    )
-        return [count.read_value().with_range(0, max_length) for count in counts]
+                    records = self._gather_node(index := count.read_value(), distance, first)
+                    count.write_value(apply_bits("mul", index, self._fanout, max_length))
+                    for words in records:
+                        count.add_value(to_value(1), test_words_less(words, target))
+        return [count.read_value() for count in counts]
 
 
 def encode_bound(codec: Codec, bound: Value, includes_equal: bool) -> tuple[Value, Mask]:

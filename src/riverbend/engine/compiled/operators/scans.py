@@ -1,6 +1,6 @@
 """Reads the stored columns of one tile. storage/tiles/tile_set.py describes the arrays."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Hashable, Mapping
 from dataclasses import replace
 from functools import partial
 from typing import Literal, NamedTuple
@@ -126,7 +126,7 @@ class TileReader:
         self._snapshot, self._tile, self._max_step_count = snapshot, tile, max_step_count
         self._min_step_count, self._is_heavy = min_step_count or ZERO, min_step_count is not None
         self._tables = [snapshot.get_table(item.table) for item in snapshot.schema.list_tables()]
-        self.lane = ZERO
+        self.lane, self._read_keys = ZERO, set[Hashable]()
         # By table: a position in the first loop over all its steps, and the step there.
         self._streams: dict[str, tuple[Anchor, Scalar]] = {}
 
@@ -154,7 +154,7 @@ class TileReader:
     def _read_heavy_step(self, table: str, step: Scalar, is_stored: Scalar) -> tuple[Scalar, Mask]:
         """Return a step's first slot, and its lanes with a row. The others have any codes."""
         entry = compute_address(pass_array(get_heavy_steps_name(table)), step, _HEAVY_STEP_BYTES)
-        add_cycles(_HEAVY_STEP_BYTES / _BYTES_PER_CYCLE)
+        self._count_read(table, _HEAVY_STEP_BYTES)
         slot, bits = (load_scalar(compute_address(entry, x, 4), "i32") for x in (0, 1))
         slot = slot.limit(pass_array_length(StepCount(table)) * LANE_COUNT)
         return slot, unpack_bits(is_stored.choose(bits, 0) >> self.lane)
@@ -214,12 +214,7 @@ class TileReader:
         """Have the table's first loop prefetch array, so that no loop that skips steps waits."""
 
         def prefetch_lines(step: Scalar) -> None:
-            # A nested loop reads each step from main memory once, and then from a cache.
-            function = get_function()
-            share = self._max_step_count / max(function.frequency, self._max_step_count)
-            cycles = share * array.step_bytes / _BYTES_PER_CYCLE
-            add_cycles(cycles + (1 - share) * array.step_bytes / _CACHED_BYTES_PER_CYCLE)
-            function.read_cycles += cycles * function.frequency
+            self._count_read(array, array.step_bytes)
             address = self._locate_step(array, step)
             # The processor's own prefetcher suffices for bitmaps.
             is_wide = array.step_bytes > LANE_COUNT // 8 and get_function().lane_count > 1
@@ -231,7 +226,18 @@ class TileReader:
         if stream := self._streams.get(array.table):
             stream[0].emit_here((self, array), partial(prefetch_lines, stream[1]))
         else:
-            prefetch_lines(step)
+            memoize((self, array, step), partial(prefetch_lines, step))
+
+    def _count_read(self, key: Hashable, byte_count: int) -> None:
+        """Each step of an array comes from main memory once, and then from a cache."""
+        function, max_count = get_function(), self._max_step_count
+        share = (key not in self._read_keys) * max_count / max(function.frequency, max_count)
+        if function.frequency >= max_count:
+            self._read_keys.add(key)
+        cycles = byte_count * (share / _BYTES_PER_CYCLE + (1 - share) / _CACHED_BYTES_PER_CYCLE)
+        add_cycles(cycles)
+        # A heavy step has its whole entry, however few its rows are.
+        function.read_cycles += cycles * function.frequency * isinstance(key, StoredArray)
 
     def _load_plane(self, table: str, column: str, name: str, step: Scalar) -> Mask:
         array = StoredArray(table, column, name, LANE_COUNT // 8)

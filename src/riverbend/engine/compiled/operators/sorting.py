@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from riverbend.engine.compiled.ir.control import (
+    ONE,
     ZERO,
     Counter,
     Scalar,
@@ -13,7 +14,12 @@ from riverbend.engine.compiled.ir.control import (
     open_preheader,
     scale_frequency,
 )
-from riverbend.engine.compiled.ir.function import add_cycles, discard_lines, get_function
+from riverbend.engine.compiled.ir.function import (
+    add_cycles,
+    count_registers,
+    discard_lines,
+    get_function,
+)
 from riverbend.engine.compiled.ir.masks import TRUE, Mask, unite_masks
 from riverbend.engine.compiled.ir.memory import (
     Group,
@@ -42,6 +48,10 @@ from riverbend.model.relations import SortKey
 # If no lane has more records, insertion is faster. It keeps one operand in registers, and passes
 # only that many records. From the second step count on, it never costs more than a network can.
 _MAX_INSERTION_STEP_COUNT, _MIN_COSTLIER_STEP_COUNT = 16, 128
+# With at most this many registers for a record, a network's group has 8 records, and otherwise 4.
+_MAX_RECORD_REGISTER_COUNT = 2
+# The groups that pass the last record add at most the work of this many passes.
+_INCOMPLETE_PASS_COUNT = 5
 # Of a radix sort: the width of a digit, and the wait for the previous record with an equal one.
 _DIGIT_BITS, _DIGIT_CYCLES = 8, 4
 
@@ -89,7 +99,7 @@ class WordArrays:
         if has_network:
             with branch_if(is_short ^ 1):
                 has_lanes = get_function().lane_count > 1
-                (self._sort_by_merge_exchange if has_lanes else self._sort_by_digits)(length)
+                (self._sort_by_network if has_lanes else self._sort_by_digits)(length)
 
     def _sort_by_insertion(self, length: Scalar, count: Scalar) -> None:
         with loop_over(length, self._max_step_count) as last:
@@ -144,24 +154,68 @@ class WordArrays:
             words = self.load_words(step)
             target.store_words(take_position(words[word_index]), words)
 
-    def _sort_by_merge_exchange(self, length: Scalar) -> None:
-        """Batcher's algorithm, which is Knuth's 5.2.2M."""
-        level_count = (length - 1).compute_bit_length()
-        max_level_count = (self._max_step_count - 1).bit_length()
-        with loop_over(level_count, max_level_count, is_reversed=True) as level:
-            bit = Scalar("1") << level
-            with loop_over(level_count - level, (max_level_count + 1) / 2) as stage:
-                is_first = stage.equals(0)
-                distance = is_first.choose(bit, (Scalar("1") << (level_count - stage)) - bit)
-                offset, cursor = is_first.choose(0, bit), Counter()
-                with loop_until_exit(self._max_step_count * 0.45) as loop:
-                    base = cursor.read_count()
-                    steps = base | offset, (base | offset) + distance
-                    loop.exit_unless(steps[1] < length)
-                    records = self.order_words(*map(self.load_words, steps))
-                    for step, words in zip(steps, records, strict=True):
-                        self.store_words(step, words)
-                    cursor.write_count(((base | bit) + 1) & (bit ^ -1))
+    def _merge_records(self, records: Sequence[list[Value]]) -> list[list[Value]]:
+        """Return a bitonic sequence in ascending order. Its length is a power of 2."""
+        if not (half := len(records) // 2):
+            return list(records)
+        lesser, greater = zip(*map(self.order_words, records[:half], records[half:]), strict=True)
+        return self._merge_records(lesser) + self._merge_records(greater)
+
+    def _order_records(self, records: Sequence[list[Value]]) -> list[list[Value]]:
+        if not (half := len(records) // 2):
+            return list(records)
+        first, second = self._order_records(records[:half]), self._order_records(records[half:])
+        return self._merge_records(first + second[::-1])
+
+    def _sort_by_network(self, length: Scalar) -> None:
+        """A bitonic sort, of which each pass applies several stages to a group in registers.
+
+        All steps from length on are one record that exceeds the others.
+        """
+        with discard_lines():
+            template = self.load_words(ZERO)
+        register_count = sum(count_registers(word.element) for word in template)
+        bit_count = 3 if register_count <= _MAX_RECORD_REGISTER_COUNT else 2
+        size, max_length = 1 << bit_count, self._max_step_count
+        self.store_words(length, [to_value(word.high) for word in template])
+        with loop_over((length + (size - 1)) >> bit_count, -(-max_length // size)) as group:
+            steps = [(group * size + index).limit(length) for index in range(size)]
+            records = self._order_records(list(map(self.load_words, steps)))
+            for step, words in zip(steps, records, strict=True):
+                self.store_words(step, words)
+        max_levels = range(bit_count + 1, max((max_length - 1).bit_length(), bit_count + 1) + 1)
+        max_pass_count = sum(-(-level // bit_count) for level in max_levels)
+        max_group_count = max_length / size * (1 + _INCOMPLETE_PASS_COUNT / max_pass_count)
+        level_count = ((length - 1) >> bit_count).limit(max_length).compute_bit_length()
+        with loop_over(level_count, len(max_levels)) as level:
+            pass_count = (level + 2 * bit_count) // bit_count
+            with loop_over(pass_count, max_pass_count / len(max_levels)) as number:
+                # The last pass of a level may repeat stages, which then change nothing.
+                shift = level + 1 - (number * bit_count).limit(level + 1)
+                mirror = number.equals(0).choose((ONE << shift + bit_count) - 1, 0)
+                self._merge_groups(length, size, ONE << shift, mirror, max_group_count)
+
+    def _merge_groups(
+        self, length: Scalar, size: int, distance: Scalar, mirror: Scalar, max_count: float
+    ) -> None:
+        """Merge each group of size steps that are distance apart.
+
+        Unless mirror is 0, a group's second half is at the steps of its first, xor mirror.
+        """
+        cursor, half, group_bits = Counter(), size // 2, distance * (size - 1)
+        offsets = [distance * index for index in range(size)]
+        # Each of the second half is the xor of the group's first step and one of these.
+        sources = [
+            mirror.choose(x ^ mirror, y) for x, y in zip(offsets, offsets[half:], strict=False)
+        ]
+        targets = [mirror.choose(x, y) for x, y in zip(sources[::-1], sources, strict=True)]
+        with loop_until_exit(max_count) as loop:
+            loop.exit_unless((first := cursor.read_count()) < length)
+            steps = [(first ^ x).limit(length) for x in (*offsets[:half], *sources, *targets)]
+            records = self._merge_records(list(map(self.load_words, steps[:size])))
+            for step, words in zip(steps[:half] + steps[size:], records, strict=True):
+                self.store_words(step, words)
+            cursor.write_count(((first | group_bits) + 1) & (group_bits ^ -1))
 
 
 class Record:
