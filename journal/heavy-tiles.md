@@ -1,5 +1,7 @@
 # The fixed time of heavy tiles
 
+[The last part](#capacities-without-thresholds) has the present design, which replaced the thresholds of the first.
+
 ## Problem
 
 A patient with over 128 rows is in tiles whose scan is padded to a counted worst case. Every segment had one capacity of at least 57,344 steps, for all index partitions.
@@ -92,4 +94,82 @@ And these thresholds come on top of the segments', so their probabilities add up
 | A capacity that the schema declares, as a share of a segment for each layout, with a threshold only beyond it | No patient changes anything below that share, in any import. A tenth of the rows takes 25,000 steps in the base layout, against 19,000 now. A partition needs a declared share too, or pays as much. |
 | Pooling all heavy patients, with thresholds 1.3 million rows apart for each layout | Every patient has at most the segments' rate, though still in addition to it. The least pool has 139,000 steps, or 6 ms for every run, and the segments have none. At 150 million rows a run pays about as much as now, but the pool has to be divisible among workers. |
 
-The first is the only one that adds nothing to the bound of 0.5, and so is the next step.
+Neither was built: the first still has a threshold beyond its share.
+
+## Capacities without thresholds
+
+The design above was looser than 0.5 in five ways: its thresholds, loads with a high `patient_row_limit`, the caches after the spin, slow cores, and the effect of padded work on other workers.
+Its spin was also a third of a large scan, and 3 ms or more of every run.
+
+**The wrong assumption was that a capacity has to be public.** It only has to change by at most p. The unrounded bound, `patient_row_limit` plus the heights over 32, changes by 1/32 of her own tile.
+So the rounds' noise covers it, if p is at least 1/32 of the highest tile: 512 steps for `visits`. No smaller p is possible without a threshold or noise, since a dataset of such patients grows at that rate.
+At that p, light tiles of 384 steps cost nothing more. They leave 0.8% of the synthetic rows, which are all pooled, so other segments have no heavy tiles.
+
+### The argument now
+
+1. **The capacity holds.** Sort the heights in descending order. Each tile after the highest is at most as high as the mean of the 32 members that end with its own highest. So those tiles have at most 1/32 of the sum of all heights but the first.
+2. **She changes it by at most 1/32 of her height,** and the number of tiles by 1/32. The spin follows it without rounding. A patient is light or heavy in a run, so p is the larger of the two shares.
+3. **The pool executes its capacity.** Its kernel skips no step. The highest tile is extended to the row limit, and an empty tile takes the remaining steps. So she changes the executed instructions, the scratch memory that is written and the load on a sibling thread by about her share, even without the spin.
+4. **Memory follows rows.** A heavy step is stored without the slots after its last row. She adds at most her height to each column of a load, as in 0.5, and 8 bytes for each step. A scan reads as little.
+5. **One threshold remains,** for the number of pools, which keeps a dataset of large patients from collapsing into one segment. It applies from three segments on, where she adds a segment with at most her rows over 2.56 million. With a distance of 3.1 million, the sum is her rows over 1.41 million.
+   The first segment's threshold has 1.28 million, and that of small snapshots 1.31 million, at sizes where no other applies. So all together stay below the 1.2 million that 0.5 states.
+
+| Was looser than 0.5 | Now |
+|---|---|
+| Thresholds | Step 5. A dataset of a given size may have one where 0.5 had none, but the stated bound holds for all sizes. |
+| Loads | Step 4, at any row limit. The filling of the pool is deleted. |
+| Caches after the spin, 2.1 p | Step 3. What remained was measured at up to 3 µs, which p now includes. The 2 MiB that each spin read are deleted. |
+| Slow cores | Step 3 for pools, see below. Binding multiplies its padding by the slowdown of a probe, which runs before any private work, since the padding would amplify her effect on it. A change of speed between the two is not covered. |
+| Padded work slows other workers | Steps 3 and 4 for pools. For binding it stays an assumption, but 0.5 covered no such effect at all. |
+
+### Measurements
+
+These are 14 million synthetic rows in two segments, with the 60 statistics of `validation` and `unseen`, in CPU ms. Each is the least of five scans on a saturated Zen 5. Triples are the median, the 90th percentile and the maximum.
+
+| | Before | After |
+|---|---|---|
+| Padded heavy tiles | 4.04, 8.0, 211 | **0.61, 1.26, 57** |
+| The same without the spin | | 0.22, 0.43, 28 |
+| Light tiles, which gained 6% of the rows | 2.45, 6.8, 12 | 3.24, 7.5, 9 |
+| p, µs | 9.2, 18, 162 | **25, 51, 1,461** |
+
+At 150 million rows the capacity is an estimated 53,000 steps, where it was 436,000. **The price is p.** Plans with searches were hit hardest, which [cheaper searches](#cheaper-searches-and-sorts) reduced.
+
+Neighbouring pools were timed alternately, 150 times each, for the statistics of `validation`. With the spin, the time included some code that is sensitive to caches. These are the medians' differences in units of p, as the median and the maximum over the statistics, before p had its 3 µs.
+
+| She has 16,384 rows, and joins | With the spin | Without it, as on a core that is too slow |
+|---|---|---|
+| An empty pool | 0.0, 0.3 | 0.3, 1.9 |
+| One such patient | 0.7, 1.3 | 0.0, 0.7 |
+| 40 patients of 500 rows | 0.0, 0.4 | 0.3, 1.6 |
+
+The last column first had up to 7.6. One kept row left the end of a queue between two cache lines, and each later empty step stored there. Those steps now store to aligned spare lines.
+While the host slowed this machine to the point that pools outlasted their spin, single figures reached 2.7 in both columns. In 0.5, the highest share on a loaded machine was 1.29, and a slower core multiplied it too.
+So a pool on a slow core is of the same order as 0.5, by measurement and not by proof.
+
+A kernel that skips no step first lost a patient's last group, since an operator had relied on its first step being dropped. The tests now compare every plan with DuckDB in both modes.
+
+### Rejected
+
+| Option | Reason |
+|---|---|
+| Noise on the largest patients' sum, drawn once for each snapshot and charged as evidence | It keeps p at 10 µs, but needs the light limit of 128, about 53,000 more steps in each run, and more with daily imports. In the scheduler's model the p99 was 146 against 150 ms at a large hospital, and 111 against 94 at a small one. |
+| Thresholds within what the segments leave of the stated bound | Between 6.4 and 8 million rows they leave only one in 19 million rows, which is 600,000 steps. |
+| A light limit of 256 | p falls by nothing, since the pool's share is larger, and the spin doubles. |
+| No spin, since the instructions are fixed | It saves 0.4 ms of a run, but the bound would rest on the last column above. |
+| Counting memory and instructions as overlapping | It would lower p by 40%. But hostile tiles already take up to 0.8 of their count. |
+
+### Cheaper searches and sorts
+
+These are ten statistics with searches or sorts, in two alternations. The other plans' p hardly changed.
+
+| Change | Counted p of a searched `EXISTS`; of a distinct count |
+|---|---|
+| Before | 295; 187 µs |
+| A gather reads a node of up to four keys, with 32 pivots in place of 64. A column that is read again counts as cached. | 202; 187 µs |
+| A bitonic sort with two or three stages in registers, in place of merge exchange | 202; 122 µs |
+
+Their pools without the spin took 15 to 50% less time. Their light tiles took between 20% less and 35% more, typically a tenth more. The p of 130 statistics is now 26.5, 77 and 705 µs at the median and the 90th and 99th percentile.
+Reading memory is over a third of a typical count, and gathers are over a third of a search's.
+
+Light tiles of 384 steps multiplied the count of pairs by nine. Sorted pairs now take a kernel with one lane for light tiles too, which scanned 500,000 rows in 0.7 s in place of 2.1.

@@ -12,7 +12,8 @@ p is a plan's `patient_seconds`, and a batch has k distinct runs.
 - **A1, the cost model.** A patient changes the time of any one part of a batch, and the sum over any consecutive parts, by at most k × p. That has to hold while the node's other workers scan too.
   The parts of a compiled plan are whole segments. She is in one segment, which follows from her identifier and the number of segments, and she changes the time of no other. For any other plan she may change every part.
 - **A2, shared caches.** A scan slows another only while both run. So if her own time on each worker is at most s under full load, she prolongs no worker by more than s.
-  That omits work that is padded by spinning: a heavy tile or a text of hers replaces some of the spin, and can slow another worker for that long. An attempt to measure this found under 0.5%, within its error.
+  A [pool](heavy-tiles.md#the-argument-now) executes the instructions of its capacity with or without her, and reads only its patients' own rows.
+  The assumption omits binding, which is padded by spinning: a text of hers replaces some of the spin, and can slow another worker for that long. An attempt to measure this found under 0.5%, within its error.
 - **A3, stalls.** Stalls and speeds do not depend on her, and the observer cannot place one to within her shift.
 - **A4, isolation.** A round affects neither later rounds nor the node's other messages, except through its reply.
 

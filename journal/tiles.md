@@ -104,4 +104,4 @@ A small snapshot keeps those steps, up to 60 MB for `visits`, so that mappings a
 Those figures precede the [thresholds at 1/80](heavy-tiles.md#thresholds-at-180), which make the filled pool 1.75 times as large and the small class end at up to 1.8 million rows.
 
 At the default limit of 100,000 rows, the same filling took 3 GB and 4 s for 3,000 rows of `omop`, so such schemas still have the leak.
-The cause is that a lone patient occupies 32 lanes. Storing the highest tile without its empty lanes would remove both that and the filling.
+The cause is that a lone patient occupies 32 lanes. Storing the highest tile without its empty lanes would remove both that and the filling. [That was built later](heavy-tiles.md#capacities-without-thresholds).

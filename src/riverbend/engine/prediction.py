@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from riverbend.engine.compiled.ir.function import UnsupportedPlanError
-from riverbend.engine.compiled.program import emit_program
+from riverbend.engine.compiled.program import count_scan_seconds, emit_program
 from riverbend.model.schema import Schema
 from riverbend.protocol.documents import DEFAULT_DEADLINE_SECONDS
 from riverbend.query.plan import Plan
@@ -36,10 +36,7 @@ def predict_execution(plan: Plan, schema: Schema) -> Execution:
         kernels = emit_program(plan, dict(plan.parameter_domains), snapshot, "avx2").kernels
     except UnsupportedPlanError as error:
         return Execution(str(error), plan.duckdb_patient_seconds)
-    light, heavy = kernels[0], kernels[-1]
-    is_padded = heavy is not light and heavy.lane_count > 1
-    seconds = heavy.count_heavy_patient_seconds() if is_padded else heavy.count_patient_seconds()
-    return Execution(None, max(light.count_patient_seconds(), seconds))
+    return Execution(None, count_scan_seconds(kernels))
 
 
 def _fits_default_deadline(patient_seconds: float) -> bool:

@@ -255,15 +255,13 @@ def test_heavy_tiles_take_the_time_of_their_capacity(snapshot, monkeypatch):
 @pytest.mark.parametrize("count", [384, 385, 400])
 def test_a_patient_at_the_row_limit_keeps_all_her_groups(count, tmp_path):
     """A heavy kernel skips no step, so its groups fill their arrays."""
-    rows = [row for row in generate_rows(3, 300) if row["admit_date"]][:count]
-    rows = [row | {"patient_id": 1, "visit_id": index} for index, row in enumerate(rows)]
+    sample = generate_rows(3)[0]
+    rows = [sample | {"visit_id": x, "total_cost": Decimal(x)} for x in range(count)]
     snapshot = write_limited_rows(rows, tmp_path, count)
-    sql = """SELECT count(*), sum(position) FROM (
-      SELECT row_number() OVER (PARTITION BY patient_id ORDER BY max(age), visit_id) AS position
-      FROM visits GROUP BY patient_id, visit_id)"""
-    statistic = make_statistic(sql, 1000, bounds={"position": [0, 1000]})
-    plan = compile_statistic(statistic, snapshot.schema)
-    assert assert_same_values(plan, {}, snapshot, [{}])[0] == count
+    sql = "SELECT count(*) FROM (SELECT max(age) FROM visits GROUP BY patient_id, total_cost)"
+    plan = compile_statistic(make_statistic(sql, count - 1), snapshot.schema)
+    # She is counted among the patients who lose a row.
+    assert assert_same_values(plan, {}, snapshot, [{}]).tolist() == [count - 1, 1]
 
 
 @pytest.mark.parametrize(

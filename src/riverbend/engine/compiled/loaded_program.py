@@ -11,10 +11,10 @@ from riverbend.engine.compiled.ir.derived import Derived, Resolver
 from riverbend.engine.compiled.operators.scans import StoredArray
 from riverbend.engine.compiled.program import (
     DRIVER_NAME,
-    MARGIN_FACTOR,
-    NOMINAL_CAPACITY,
     Kernel,
     Program,
+    count_scan_seconds,
+    estimate_delay,
 )
 from riverbend.engine.compiled.toolchain import LoadedCode
 from riverbend.query.plan import Plan
@@ -54,10 +54,7 @@ class LoadedProgram:
 
     def count_scan_seconds(self) -> float:
         """Return the most time that one patient adds to one run's padded scan of any morsels."""
-        light, heavy = self.kernels[0], self.kernels[-1]
-        count = heavy.count_heavy_patient_seconds
-        count = count if self.pads_heavy_tiles else heavy.count_patient_seconds
-        return max(light.count_patient_seconds(), count())
+        return count_scan_seconds(self.kernels)
 
     def count_heavy_seconds(self, capacity: HeavyCapacity) -> float:
         """Return the time to which one run's scan of a pool with capacity is padded."""
@@ -65,8 +62,7 @@ class LoadedProgram:
 
     def estimate_padding_seconds(self) -> float:
         """Return how long a typical run waits for its margin and its heavy tiles."""
-        heavy_seconds = self.count_heavy_seconds(NOMINAL_CAPACITY)
-        return MARGIN_FACTOR * self.count_scan_seconds() + heavy_seconds
+        return estimate_delay(self.kernels)
 
     def guess_row_share(self, parameters: Parameters) -> float:
         """Return a guess of the share of the rows that a run reads without a filtered layout."""

@@ -1,6 +1,5 @@
 """Emits the LLVM IR of a plan: a kernel for light tiles, and one for heavy ones."""
 
-import functools
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -48,7 +47,7 @@ _CLASS_WIDTH = 1 / 8
 MARGIN_FACTOR = 250
 # The heavy tiles of a typical run.
 NOMINAL_CAPACITY = HeavyCapacity(10_000, 20)
-# Up to this delay, those tiles are padded in any case.
+# Beyond this delay of a typical run, a kernel has one lane if that shortens it.
 _MAX_UNCOMPARED_SECONDS = 1.0
 # The most cycles of a lane without a patient, beside those that its kernel counts for a patient.
 _EMPTY_LANE_CYCLES = 1000
@@ -241,22 +240,40 @@ def _emit_driver(declarations: dict[str, str]) -> str:
     return f"define i64 @{DRIVER_NAME}({parameters}) #0 {{\n{function.render_body()}\n}}"
 
 
-def estimate_heavy_delay(kernel: Kernel) -> float:
-    """Return how long a typical run waits because of the heavy tiles of kernel."""
-    if kernel.lane_count == 1:
-        return MARGIN_FACTOR * kernel.count_patient_seconds()
-    margin_seconds = MARGIN_FACTOR * kernel.count_heavy_patient_seconds()
-    return margin_seconds + kernel.count_heavy_seconds(NOMINAL_CAPACITY)
+def count_scan_seconds(kernels: Sequence[Kernel]) -> float:
+    """Return the most time that one patient adds to one run's padded scan with kernels."""
+    light, *others = kernels
+    durations = (
+        x.count_heavy_patient_seconds() if x.lane_count > 1 else x.count_patient_seconds()
+        for x in others
+    )
+    return max([light.count_patient_seconds(), *durations])
 
 
-def _choose_kernel(emit_kernel: Callable[[int], Kernel | None], is_heavy: bool) -> Kernel:
-    """emit_kernel takes a lane count. It fails if that needs too much memory."""
-    kernels = [kernel := emit_kernel(LANE_COUNT)]
-    if not kernel or (is_heavy and estimate_heavy_delay(kernel) > _MAX_UNCOMPARED_SECONDS):
-        kernels.append(emit_kernel(1))
-    if not any(kernels):
+def estimate_delay(kernels: Sequence[Kernel]) -> float:
+    """Return how long a typical run waits for its margin and its heavy tiles."""
+    padded = (kernel for kernel in kernels[1:] if kernel.lane_count > 1)
+    heavy_seconds = sum(kernel.count_heavy_seconds(NOMINAL_CAPACITY) for kernel in padded)
+    return MARGIN_FACTOR * count_scan_seconds(kernels) + heavy_seconds
+
+
+def _choose_kernels(emit_kernel: Callable[[bool, int], Kernel | None], count: int) -> list[Kernel]:
+    """emit_kernel takes is_heavy and a lane count. It fails if that needs too much memory."""
+
+    def emit_single(is_heavy: bool) -> Kernel:
+        if kernel := emit_kernel(is_heavy, 1):
+            return kernel
         raise UnsupportedPlanError(f"one patient may need over {MAX_PATIENT_BYTES} bytes")
-    return min(filter(None, kernels), key=estimate_heavy_delay)
+
+    kinds = [False, True][:count]
+    kernels = [emit_kernel(is_heavy, LANE_COUNT) or emit_single(is_heavy) for is_heavy in kinds]
+    for is_heavy in reversed(kinds):
+        delay = estimate_delay(kernels)
+        is_compared = delay > _MAX_UNCOMPARED_SECONDS and kernels[is_heavy].lane_count > 1
+        if is_compared and (single := emit_kernel(is_heavy, 1)):
+            others = [single if index == is_heavy else x for index, x in enumerate(kernels)]
+            kernels = others if estimate_delay(others) < delay else kernels
+    return kernels
 
 
 def emit_program(
@@ -288,7 +305,6 @@ def emit_program(
         return kernel
 
     with declare_plan(plan, domains):
-        kinds = [False, True] if admits_heavy_patients(snapshot.schema) else [False]
-        kernels = [_choose_kernel(functools.partial(emit_kernel, x), x) for x in kinds]
+        kernels = _choose_kernels(emit_kernel, 1 + admits_heavy_patients(snapshot.schema))
     parts = [*(sources[kernel.name] for kernel in kernels), _emit_driver(declarations)]
     return Program("\n".join([*parts, *declarations.values(), _MODULE_SUFFIX]), kernels)
