@@ -1,6 +1,7 @@
 """Request files, models, indexes, shared passes, and inputs that no kernel may trust."""
 
 import random
+from datetime import date, timedelta
 from decimal import Decimal
 from unittest import mock
 
@@ -256,9 +257,12 @@ def test_heavy_tiles_take_the_time_of_their_capacity(snapshot, monkeypatch):
 def test_a_patient_at_the_row_limit_keeps_all_her_groups(count, tmp_path):
     """A heavy kernel skips no step, so its groups fill their arrays."""
     sample = generate_rows(3)[0]
-    rows = [sample | {"visit_id": x, "total_cost": Decimal(x)} for x in range(count)]
+    rows = [
+        sample | {"visit_id": x, "admit_date": date(2020, 1, 1) + timedelta(x)}
+        for x in range(count)
+    ]
     snapshot = write_limited_rows(rows, tmp_path, count)
-    sql = "SELECT count(*) FROM (SELECT max(age) FROM visits GROUP BY patient_id, total_cost)"
+    sql = "SELECT count(*) FROM (SELECT max(age) FROM visits GROUP BY patient_id, admit_date)"
     plan = compile_statistic(make_statistic(sql, count - 1), snapshot.schema)
     # She is counted among the patients who lose a row.
     assert assert_same_values(plan, {}, snapshot, [{}]).tolist() == [count - 1, 1]

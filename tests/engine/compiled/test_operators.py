@@ -94,7 +94,7 @@ def test_kept_pairs(condition, uneven_snapshot):
 )
 def test_the_counted_time_is_not_quadratic(sql, uneven_snapshot):
     def count_seconds(row_limit):
-        with mock.patch.object(program, "LIGHT_ROW_LIMIT", row_limit):
+        with mock.patch.multiple(program, LIGHT_ROW_LIMIT=row_limit, _MAX_UNCOMPARED_SECONDS=1e9):
             kernel = program.emit_program(compile_sql(sql), {}, uneven_snapshot, "avx2").kernels[0]
         assert kernel.max_step_count == row_limit
         return kernel.count_tile_seconds()

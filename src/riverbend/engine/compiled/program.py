@@ -269,7 +269,9 @@ def _choose_kernels(emit_kernel: Callable[[bool, int], Kernel | None], count: in
     kernels = [emit_kernel(is_heavy, LANE_COUNT) or emit_single(is_heavy) for is_heavy in kinds]
     for is_heavy in reversed(kinds):
         delay = estimate_delay(kernels)
-        is_compared = delay > _MAX_UNCOMPARED_SECONDS and kernels[is_heavy].lane_count > 1
+        # Most rows are light, and one lane usually scans them several times slower.
+        max_delay = _MAX_UNCOMPARED_SECONDS * (1 if is_heavy else 3)
+        is_compared = delay > max_delay and kernels[is_heavy].lane_count > 1
         if is_compared and (single := emit_kernel(is_heavy, 1)):
             others = [single if index == is_heavy else x for index, x in enumerate(kernels)]
             kernels = others if estimate_delay(others) < delay else kernels
