@@ -16,7 +16,7 @@ The roofline is near 0.3 ms. A sampled profile of the burst is flat:
 
 ## Changes
 
-Wall and CPU times on the shared machine varied by more than any gain, so these are counts. Instructions are from `experiments/apply_cost.py` under cachegrind, per partial and replica.
+Wall and CPU times on the shared machine varied by more than any gain, so these are counts. Instructions are from `experiments/apply_cost.py` of commit 202988e8 under cachegrind, per partial and replica.
 They include building the test's commands, and were 765,000 at first. Commits are from `experiments/run_phases.py`.
 
 | Change | Gain by itself |

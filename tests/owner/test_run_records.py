@@ -4,15 +4,21 @@ import hashlib
 import itertools
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+from msgspec.structs import replace
 
+from riverbend.owner.state import listings
 from riverbend.owner.state.commands import Candidate, Hold
 from riverbend.protocol.closures import DELIVERED, ClosureDocument, RunRecord
 from riverbend.protocol.encoding import Signed, encode
+from riverbend.protocol.envelope import seal_values
 from riverbend.protocol.hub_calls import Outcome
+from riverbend.protocol.owner_calls import ListDebits
 from tests.faults.recorder import build_run_document
 from tests.owner.state_harness import DATASET, OwnerHarness
 
 RESEARCHER_CERTIFICATE, NODE_CERTIFICATE, HUB_CERTIFICATE = b"r" * 400, b"n" * 400, b"h" * 400
+ALL_DEBITS = ListDebits(DATASET, None, None, None, 10)
 
 
 @pytest.fixture
@@ -85,6 +91,52 @@ def test_rows_that_include_their_certificates_are_read_unchanged(owner):
     assert (record.run, record.closure, record.partials) == (run, closure, [partial])
 
 
+def hold_sealed_values(owner, values, replace_key=lambda key: key):
+    """Return the candidate of a new debit of the run "run"."""
+    partial_key = X25519PrivateKey.generate().public_key().public_bytes_raw()
+    document, plaintext, key = seal_values(values, b"s" * 16, b"run", partial_key, "hospital-01", 3)
+    partial = encode(Signed(encode(document), NODE_CERTIFICATE, b"signature"))
+    candidate = Candidate("1", plaintext, document.commitment, partial)
+    hold = replace(
+        owner.build_hold("run"), candidate=replace(candidate, envelope_key=replace_key(key))
+    )
+    assert owner.apply_command(hold) == "held"
+    return candidate
+
+
+@pytest.mark.parametrize(
+    ("replace_key", "is_compact"),
+    [(lambda key: key, True), (lambda _: b"", False), (lambda key: key[::-1], False)],
+)
+def test_values_are_stored_once_and_read_back_unchanged(owner, replace_key, is_compact):
+    values = [-(2**63), 2**63 - 1, *range(-500, 500)]
+    candidate = hold_sealed_values(owner, values, replace_key)
+    owner = owner.copy()
+    assert owner.list_envelopes() == {"run": candidate.partial}
+    owner.answer_claims()
+    state = owner.state
+    assert read_record(owner, "run").partials == [candidate.partial]
+    [(row, _)] = listings.iterate_debits(state, ALL_DEBITS)
+    exported = [
+        item for _, item in listings.iterate_ledger(state, 1, state.ledger.position) if item
+    ]
+    reused = state.debits.run_records.find_plaintext(row.hold)
+    assert [row.plaintext, reused, *exported] == [candidate.plaintext] * 3
+    byte_count = state.store.fetch_value("SELECT length(plaintext) + length(partial) FROM partials")
+    assert (byte_count < 4 * len(values)) == is_compact
+
+
+@pytest.mark.parametrize("is_refunded", [False, True])
+def test_the_compact_values_of_a_refused_debit_are_not_shown(owner, is_refunded):
+    hold_sealed_values(owner, [7])
+    owner.answer_claims(Outcome.REFUSED, is_unsent=is_refunded)
+    state = owner.state
+    [(row, _)] = listings.iterate_debits(state, ALL_DEBITS)
+    assert row.plaintext is None
+    assert not any(item for _, item in listings.iterate_ledger(state, 1, state.ledger.position))
+    assert bool(state.debits.run_records.find_plaintext(row.hold)) != is_refunded
+
+
 LISTINGS = [
     (DELIVERED, b"hash-a"),
     (DELIVERED, b""),
@@ -99,11 +151,11 @@ def test_a_closure_without_its_run_has_the_effect_of_the_whole_record(owner, ver
     if verdict:
         outcome = Outcome.ACCEPTED if verdict == "accepted" else Outcome.REFUSED
         owner.answer_claims(outcome, is_unsent=verdict == "unsent")
-    for listings in itertools.product(LISTINGS, repeat=2):
+    for pair in itertools.product(LISTINGS, repeat=2):
         expected, actual = owner.copy(), owner.copy()
-        for generation, listing in enumerate(listings):
+        for generation, listing in enumerate(pair):
             closure = build_closure(run_id, run, *listing, generation)
             expected.settle(run_records={run_id: RunRecord(run, closure)})
             actual.settle(closures={run_id: closure})
-            assert read_tables(actual) == read_tables(expected), listings
+            assert read_tables(actual) == read_tables(expected), pair
             assert read_record(actual, run_id).closure

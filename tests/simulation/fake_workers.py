@@ -28,7 +28,7 @@ def _seal_plaintext(plaintext, run_payload, owner):
 
 def seal_draws(draws, salt, run_payload, partial_key, owner):
     plaintext = salt + pack_draws(draws)
-    return _seal_plaintext(plaintext, run_payload, owner), plaintext
+    return _seal_plaintext(plaintext, run_payload, owner), plaintext, b""
 
 
 class FakeWorker:

@@ -2,12 +2,14 @@
 
 import hashlib
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives import hpke
-from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from riverbend.protocol.documents import PartialDocument
+from riverbend.protocol.hpke_sender import encapsulate_key, encrypt_message
 from riverbend.protocol.values import (
     Draw,
     merge_draws,
@@ -22,6 +24,14 @@ _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM
 SALT_BYTES = 16
 
 
+class SealedPartial(NamedTuple):
+    """An unsigned partial. encrypt_message(envelope_key, plaintext) is the end of its envelope."""
+
+    document: PartialDocument
+    plaintext: bytes
+    envelope_key: bytes
+
+
 def _build_info(run_digest: bytes, owner: str) -> bytes:
     return b"riverbend/1/envelope\0" + run_digest + owner.encode()
 
@@ -33,33 +43,33 @@ def seal_values(
     partial_key: bytes,
     owner: str,
     omitted_count: int | None = None,
-) -> tuple[PartialDocument, bytes]:
-    """Return the unsigned partial of noised values, and its plaintext."""
+) -> SealedPartial:
+    """Return the partial of noised values."""
     plaintext = salt + pack_values(values, omitted_count)
     return _seal_plaintext(plaintext, run_payload, partial_key, owner)
 
 
 def seal_draws(
     draws: Sequence[Draw], salt: bytes, run_payload: bytes, partial_key: bytes, owner: str
-) -> tuple[PartialDocument, bytes]:
-    """Return the unsigned partial of a run that reuses draws, and its plaintext."""
+) -> SealedPartial:
+    """Return the partial of a run that reuses draws."""
     return _seal_plaintext(salt + pack_draws(draws), run_payload, partial_key, owner)
 
 
 def _seal_plaintext(
     plaintext: bytes, run_payload: bytes, partial_key: bytes, owner: str
-) -> tuple[PartialDocument, bytes]:
+) -> SealedPartial:
     run_digest = hashlib.sha256(run_payload).digest()
     try:
-        public_key = X25519PublicKey.from_public_bytes(partial_key)
-        envelope = _SUITE.encrypt(plaintext, public_key, _build_info(run_digest, owner))
+        encapsulated, envelope_key = encapsulate_key(partial_key, _build_info(run_digest, owner))
     except ValueError:
         raise InvalidRequestError("the run's partial_key is not a valid X25519 key") from None
+    envelope = encapsulated + encrypt_message(envelope_key, plaintext)
     commitment = hashlib.sha256(plaintext).digest()
     document = PartialDocument(
         run_digest=run_digest, owner=owner, commitment=commitment, envelope=envelope
     )
-    return document, plaintext
+    return SealedPartial(document, plaintext, envelope_key)
 
 
 def open_envelope(partial: PartialDocument, private_key: X25519PrivateKey) -> bytes:

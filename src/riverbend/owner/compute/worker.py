@@ -280,7 +280,7 @@ class _Worker:
         salt: bytes,
         engine_version: bytes,
     ) -> Candidate:
-        document, plaintext = seal_values(
+        document, plaintext, envelope_key = seal_values(
             noised_values,
             salt,
             run.payload,
@@ -290,7 +290,7 @@ class _Worker:
         )
         partial = encode(self._credentials.sign("partial", encode(document)))
         fields = (plaintext, document.commitment, partial, engine_version)
-        return Candidate(run.signer.serial_number, *fields, run.signer)
+        return Candidate(run.signer.serial_number, *fields, run.signer, envelope_key)
 
 
 if __name__ == "__main__":

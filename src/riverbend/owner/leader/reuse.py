@@ -129,7 +129,7 @@ class DrawReuser:
         message = encode(("riverbend/4/reuse", signed.payload, pack_draws(draws)))
         salt = hmac.digest(self._state.noise_secret, message, "sha256")[:SALT_BYTES]
         owner = self._credentials.identity.group
-        document, plaintext = seal_draws(draws, salt, signed.payload, run.partial_key, owner)
+        document, plaintext, key = seal_draws(draws, salt, signed.payload, run.partial_key, owner)
         partial = encode(self._credentials.sign("partial", encode(document)))
         fields = (plaintext, document.commitment, partial, ENGINE_VERSION)
-        return Candidate(signer.serial_number, *fields, signer)
+        return Candidate(signer.serial_number, *fields, signer, key)

@@ -230,6 +230,8 @@ class Candidate(msgspec.Struct, frozen=True, array_like=True):
     engine_version: bytes = b""
     # The whole certificate that signed the run.
     signer: Identity | None = None
+    # As in SealedPartial. Without it, the envelope is stored beside the plaintext.
+    envelope_key: bytes = b""
 
 
 class Hold(RecordedCommand, frozen=True):

@@ -343,7 +343,7 @@ class ReleaseRule:
         debit.partial = candidate.partial
         # Equal runs wait for the question of an early debit, but must not find a draw under it.
         question = debit.question if candidate.commitment else b""
-        values = (candidate.partial, candidate.plaintext, question)
+        values = (candidate.partial, candidate.plaintext, question, candidate.envelope_key)
         self._debits.run_records.store_partial(entry, run, *values)
 
     def find_resumption_obstacle(self, debit: Debit, run: Signed, terms: RunTerms) -> str | None:

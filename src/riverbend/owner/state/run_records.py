@@ -9,8 +9,8 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from riverbend.node.store import Store
-from riverbend.owner.state.certificates import Certificates
 from riverbend.owner.state.commands import RunTerms
+from riverbend.owner.state.stored_documents import StoredDocuments, unpack_plaintext
 from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.encoding import Signed
 from riverbend.protocol.ledger import DebitEntry
@@ -41,7 +41,7 @@ class RunRecords:
     _store: Store
 
     def __post_init__(self) -> None:
-        self._certificates = Certificates(self._store)
+        self._documents = StoredDocuments(self._store)
 
     def store_partial(
         self,
@@ -50,14 +50,15 @@ class RunRecords:
         partial: bytes,
         plaintext: bytes = b"",
         question: bytes = b"",
+        envelope_key: bytes = b"",
     ) -> None:
         """Replace what is stored for debit. Empty bytes stand for what is not known.
 
         Only a debit with a question can be reused; see reuse.py.
         """
         key = (debit.run_id, debit.commitment, question or None, debit.epsilon)
-        packed_run = run and self._certificates.pack_document(run)
-        row = (*key, packed_run, plaintext, self._certificates.pack_partial(partial))
+        packed_run = run and self._documents.pack_document(run)
+        row = (*key, packed_run, *self._documents.pack_partial(partial, plaintext, envelope_key))
         self._store.execute("REPLACE INTO partials VALUES (?, ?, ?, ?, ?, ?, ?)", row)
 
     def iterate_draws(self, question: bytes) -> Iterator[StoredDraw]:
@@ -106,7 +107,7 @@ class RunRecords:
 
     def find_partial(self, debit: DebitEntry) -> bytes:
         """Return the encoded, signed partial of debit, or no bytes."""
-        return self._certificates.unpack_partial(self._find_column(debit, "partial"))
+        return self._documents.unpack_partial(self._find_column(debit, "partial"))
 
     def find_question(self, debit: DebitEntry) -> bytes:
         """Return the question under which the draw of debit is stored, or no bytes."""
@@ -121,7 +122,7 @@ class RunRecords:
             (json.dumps(run_ids),),
         )
         return {
-            run_id: (bool(is_stored), closure and self._certificates.unpack_document(closure))
+            run_id: (bool(is_stored), closure and self._documents.unpack_document(closure))
             for run_id, is_stored, closure in rows
         }
 
@@ -154,25 +155,25 @@ class RunRecords:
 
     def find_plaintext(self, debit: DebitEntry) -> bytes:
         """Return the salt and values of debit, or no bytes."""
-        return self._find_column(debit, "plaintext")
+        return unpack_plaintext(*(self._find_column(debit, n) for n in ("plaintext", "partial")))
 
     def store_closures(self, closures: dict[str, Signed], ledger_position: int) -> None:
         """Replace the closures of some runs, by run id."""
-        pack_document = self._certificates.pack_document
+        pack_document = self._documents.pack_document
         rows = [(run_id, ledger_position, pack_document(item)) for run_id, item in closures.items()]
         self._store.execute_many("REPLACE INTO closures VALUES (?, ?, ?)", rows)
 
     def find_closure(self, run_id: str) -> Signed | None:
         """Return the stored closure of a run."""
         encoded = self._store.fetch_value("SELECT closure FROM closures WHERE run_id = ?", run_id)
-        return self._certificates.unpack_document(encoded) if encoded else None
+        return self._documents.unpack_document(encoded) if encoded else None
 
     def find_record(self, debit: DebitEntry, with_partial: bool) -> RunRecord | None:
         """Return what is stored for debit, if that includes its signed run."""
         run, partial = self._find_column(debit, "run"), with_partial and self.find_partial(debit)
         closure, partials = self.find_closure(debit.run_id), [partial] if partial else []
         fields = (closure, partials, debit.publication_id, debit.charge)
-        return RunRecord(self._certificates.unpack_document(run), *fields) if run else None
+        return RunRecord(self._documents.unpack_document(run), *fields) if run else None
 
     def list_changes(self, ledger_position: int) -> list[tuple[int, int]]:
         """Return, in order, the last change and the position of each debit that changed since."""
