@@ -83,7 +83,7 @@ If she adds at most s to any one worker through it, no draw of the round moves b
 
 - **A core that is s times slower,** or that other programs share, multiplies her shift by s, as in 0.5.
 - **Other processes on the machine** can time a scan through its caches: the replica itself, a worker that plans or seals, and other nodes. Only scans of one node are covered. The replica also handles each worker's reply at its real time.
-- **A worker that is stopped** during a round is killed within 0.1 s, unless it has replied. So whoever can stop it at a chosen microsecond learns whether it had finished, as in 0.5. The same holds for one that is silent for over 10 s.
+- **A worker that is stopped** during a round is killed within 0.04 s, unless it has replied. So whoever can stop it at a chosen microsecond learns whether it had finished, as in 0.5. The same holds for one that is silent for over 10 s.
 - **A leader that loses its role within 0.3 s and one commit of a round's start** may not have stored that round's stake, if p is at most 12 ms and the round has raised the log's total, while the round still delays the next leader's.
 - **An interrupt's own latency,** and the smaller reply of an interrupted worker. A compiled scan checks its limits only between pieces, so a limit within her shift of a check decides whether one more piece runs.
 - **One researcher** can use up the savings, which widens the others' noise until those recover. A flood of runs also lowers the balance, and then the deposits.

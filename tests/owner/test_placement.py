@@ -87,7 +87,8 @@ def test_a_short_deadline_moves_the_part_of_a_paused_replica_in_time():
 
 
 @pytest.mark.parametrize(
-    ("load_seconds", "stall_seconds", "is_moved"), [(10, 6, False), (10, 12, True), (60, 20, False)]
+    ("load_seconds", "stall_seconds", "is_moved"),
+    [(3, 12, False), (3, 20, True), (0.1, 6, True), (60, 20, False)],
 )
 def test_part_moves_only_if_a_load_and_a_reload_are_faster_and_in_time(
     load_seconds, stall_seconds, is_moved

@@ -4,7 +4,7 @@ Usage: python -m tests.simulation.timing_year [--size ...] [--patient-microsecon
 
 A wait runs from a run's arrival at the hospital to its candidate. Each day has one burst over 40
 standing statistics, and lone runs, of which 6% are of new statistics. Costs are lognormal, with a
-mean of 0.15 ns per row. So is patient_seconds, which for one statistic in 16 is 10 times larger.
+mean of 0.1 ns per row. So is patient_seconds, which for one statistic in 16 is 10 times larger.
 """
 
 import argparse
@@ -35,7 +35,7 @@ SIZES = {
 # stolen     in addition, the host of one follower takes 30% of its CPU time
 # shared     waits for a core make the scans of a burst 4 times longer on average
 MACHINES = ("dedicated", "stolen", "shared")
-_MEAN_SECONDS_PER_ROW, _STATISTIC_SIGMA, _RUN_SIGMA = 0.15e-9, 1.15, 0.22
+_MEAN_SECONDS_PER_ROW, _STATISTIC_SIGMA, _RUN_SIGMA = 0.1e-9, 1.15, 0.22
 _PATIENT_SIGMA, _WIDE_INTERVAL, _WIDE_FACTOR = 0.5, 16, 10
 # The mean and deviation of the logarithm of a plan's guess over its cost.
 _GUESS_ERROR = 0.25, 0.4
@@ -139,6 +139,7 @@ class YearSimulation:
             is_new = self._generator.random() < _NEW_STATISTIC_SHARE
             work = self._submit_run(*(self._create_statistic() if is_new else item))
             self.hospital.run_for(60)
+            self.hospital.day_count += 1 / count
             waits.append(self.hospital.get_wait(work))
         return waits
 
@@ -172,7 +173,7 @@ def _simulate_year(size_name, microseconds, machines, arguments):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--size", nargs="+", choices=SIZES, default=["medium"])
-    parser.add_argument("--patient-microseconds", nargs="+", type=float, default=[12, 378])
+    parser.add_argument("--patient-microseconds", nargs="+", type=float, default=[25, 378])
     parser.add_argument("--machines", nargs="+", choices=MACHINES, default=MACHINES[:1])
     parser.add_argument("--day-count", type=int, default=365)
     parser.add_argument("--seed", type=int, default=0)

@@ -101,7 +101,7 @@ def test_overruns_spend_only_savings_which_then_recover(recovery):
     assert usual_stake.evidence > 50 * late_stake.evidence
     assert late_stake.deposit == usual_stake.deposit
     day_counts.append(7 * (recovery == "days"))
-    stake = spend_rounds(account, 2 if recovery == "days" else 20_000, None)
+    stake = spend_rounds(account, 2 if recovery == "days" else 45_000, None)
     assert stake.evidence == pytest.approx(usual_stake.evidence, rel=0.01)
 
 
@@ -111,7 +111,7 @@ def test_deposits_are_equal_all_year_even_if_every_round_overruns():
     account = evidence.EvidenceAccount(terms, lambda: day_counts[-1], totals.append)
     for index in range(366 * 40):
         day_counts.append(index / 40)
-        deposits.append(spend_rounds(account, 1, 0, run_count=130).deposit)
+        deposits.append(spend_rounds(account, 1, 0, run_count=290).deposit)
     assert min(deposits) == max(deposits)
     assert account.spent_evidence > 0.47
     # One entry for each round would be 14,640.
@@ -123,3 +123,19 @@ def test_log_covers_a_round_whose_leader_fails():
     account = evidence.EvidenceAccount(TERMS["rounds/ordinary"], float, totals.append)
     account.open_stake(stake := account.quote_stake(1, 1e-4, math.inf))
     assert totals[0] >= stake.evidence
+
+
+def test_savings_get_the_larger_of_a_days_deposits_and_its_accrual():
+    def measure_inflow(burst_run_count):
+        day_count = 0.0
+        account = evidence.EvidenceAccount(terms, lambda: day_count, lambda _: None)
+        account._savings = 0.0
+        for deposit_count in [terms.max_deposit_count] * burst_run_count + [1] * 3000:
+            day_count += (deposit_count == 1) / 3000
+            account.open_stake(stake := account.quote_stake(deposit_count, 1e-5, 1))
+            account.close_stake(stake, None)
+        return account._savings
+
+    terms = evidence.ACCOUNT_TERMS["rounds/ordinary"]
+    daily_evidence = terms.yearly_evidence / 366
+    assert daily_evidence / 2 < measure_inflow(0) < measure_inflow(400) < 1.1 * daily_evidence

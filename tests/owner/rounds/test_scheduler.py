@@ -288,6 +288,12 @@ def test_slow_replica_is_soon_avoided():
     assert max(waits) < 0.2 and statistics.median(waits) < 0.05
 
 
+def test_loss_of_one_worker_leaves_its_replica_available():
+    hospital = HospitalModel(worker_count=2, replica_names="a")
+    hospital.crashing_workers.add(WorkerId("a", 0))
+    assert measure_wait(hospital, create_known_statistic(hospital, 0.02), 0.02) < 0.1
+
+
 @pytest.mark.parametrize("fault", ["crashing_workers", "refusing_replicas"])
 def test_run_survives_one_faulty_replica(fault):
     hospital = HospitalModel()

@@ -37,6 +37,8 @@ _SENSITIVITY_EXPONENT, _DEPOSIT_EXPONENT = 2 / 3, 1 / 2
 # Stakes are constant while the savings exceed this share of their limit, so that a burst which
 # starts with full savings is no faster than the next.
 _AMPLE_SHARE = 1 / 3
+# From this many pending runs on, a run has all the deposits of a burst.
+_BURST_RUN_COUNT = 5.25
 # Noise alone causes overruns that take at most this share of the deposits.
 _NOISE_OVERRUN_SHARE = 1 / 5
 # The log is given this share of the usable balance more than is needed, so that few rounds need an
@@ -64,12 +66,18 @@ class AccountTerms(NamedTuple):
     # The log covers the stakes of running rounds, which a new leader counts as spent. If they are
     # too large to forfeit after every leader, each is taken off the log when its round ends.
     returns_stakes: bool = False
+    # The deposits of a run in a burst, where a margin delays other runs too, and busy cores cause
+    # more overruns.
+    max_deposit_count: float = 12
 
 
 # The yearly limits add up to (4.4, 1e-5)-DP. The first account starts with the deposits of 50
-# bursts of 400 runs, and accrues those of one a day. Deposits shrink only if more is really spent.
+# bursts of 400 runs, and accrues those of one a day.
+# Deposits shrink only if more is really spent.
 ACCOUNT_TERMS = {
-    "rounds/ordinary": AccountTerms(256e-6, 0.54, 1 / 6, 1 / 4, 90_000, 1 / 2, 150e-6, 12),
+    "rounds/ordinary": AccountTerms(
+        256e-6, 0.54, 1 / 6, 1 / 4, 200_000, 1 / 2, 150e-6, 12, max_deposit_count=27
+    ),
     "rounds/wide": AccountTerms(0.012, 0.12, 1 / 3, 1 / 2, 30_000, 1, 300e-6, 12),
     "rounds/widest": AccountTerms(math.inf, 0.13, 1, 1, 70_000, 1, 0.04, 11, True),
     MEASUREMENT_ACCOUNT_NAME: AccountTerms(0, 0.06, 1 / 4, 1, 1000, 0, 1, 0),
@@ -127,6 +135,13 @@ class EvidenceAccount:
         self.change_count = 0
         self._savings = self._get_max_savings()
         self._refill_day_count = get_day_count()
+        # Recent deposits beyond the accrual, up to a day's. The savings do not get both.
+        self._excess_deposits = 0.0
+
+    def count_run_deposits(self, pending_count: int) -> float:
+        """Return how many deposits a run has that starts while pending_count runs are pending."""
+        share = min(math.log(max(pending_count, 1), _BURST_RUN_COUNT), 1)
+        return math.pow(self.terms.max_deposit_count, share)
 
     def quote_deposits(self, deposit_count: float) -> float:
         """Return the evidence of that many deposits."""
@@ -190,8 +205,9 @@ class EvidenceAccount:
         year_share = (day_count - self._refill_day_count) / _YEAR_DAY_COUNT
         accrual = terms.yearly_evidence * (1 - terms.initial_share) * year_share
         savings = self._savings + stake.evidence - charge
-        savings += max(_IDLE_ACCRUAL_SHARE * accrual - stake.deposit, 0)
-        self._savings = min(savings, self._get_max_savings())
+        credit = _IDLE_ACCRUAL_SHARE * accrual - stake.deposit - self._excess_deposits
+        self._excess_deposits = min(max(-credit, 0), terms.yearly_evidence / _YEAR_DAY_COUNT)
+        self._savings = min(savings + max(credit, 0), self._get_max_savings())
         self._refill_day_count = day_count
 
     def _update_log(self) -> None:

@@ -23,7 +23,7 @@ from riverbend.system.tracing import Step, record_step
 from riverbend.transport.rpc import encode_error
 
 # A round's workers are checked at this interval, and a stopped one is replaced.
-_STOP_CHECK_SECONDS = 0.1
+_STOP_CHECK_SECONDS = 0.04
 # A thread sleeps for this last part of a round.
 _THREAD_SLEEP_SECONDS = 0.05
 

@@ -39,7 +39,9 @@ _MAX_TASK_SECONDS = 1e7
 def build_round(requests: Sequence[ScanRequest], replica: Replica, queue: RunQueue) -> Round:
     """Return the round, and give each new batch its parts. Nothing is staked or charged yet."""
     now, min_slowdown = queue.now, queue.get_min_slowdown()
-    deposit_count = queue.count_run_deposits() * sum(item.batch.run_count for item in requests)
+    account = requests[0].batch.statistic.account
+    deposit_count = account.count_run_deposits(queue.count_pending_runs())
+    deposit_count *= sum(item.batch.run_count for item in requests)
     assigned, sensitivity_seconds, load_seconds, deviation_seconds = choose_assignment(
         requests, deposit_count, replica.slowdown
     )
@@ -67,7 +69,7 @@ def build_round(requests: Sequence[ScanRequest], replica: Replica, queue: RunQue
         shift += request.get_patient_seconds() * (len(requests) > 1)
         scale = compute_noise_scale(shift, quote.get_cpu_evidence() / len(requests))
         measurement_scale, statistic = 0.0, request.batch.statistic
-        if all(account is not statistic.own_account for account, _ in charges) and (
+        if all(item is not statistic.own_account for item, _ in charges) and (
             evidence := _quote_measurement(request, shift, len(requests))
         ):
             measurement_scale = compute_noise_scale(shift, evidence)

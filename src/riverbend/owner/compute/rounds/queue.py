@@ -29,9 +29,6 @@ _FIRST_AVOIDANCE_SECONDS, _MAX_AVOIDANCE_SECONDS = 1.0, 600.0
 _RELEASE_SHARE, _MAX_URGENT_WAIT_SHARE = 0.05, 0.2
 # The time for noising and sealing a run, and each of its values.
 _RUN_SEALING_SECONDS, _VALUE_SEALING_SECONDS = 0.0005, 3e-6
-# A run has a deposit for each pending run to this power, up to this many. A margin then delays not
-# only its own runs, and busy cores cause more overruns.
-_PRESSURE_EXPONENT, _MAX_DEPOSIT_COUNT = 1.5, 12
 # A busy leader takes a third of one worker's core, and a round waits for its last worker. From this
 # many workers on, a round is shorter without that one.
 _MIN_SPARING_WORKER_COUNT = 5
@@ -173,14 +170,19 @@ class Round:
     is_predictable: bool
     # When its parts are queued again, or math.inf once they have been.
     hedge_time: float
+    # By how much expected_seconds exceeds the duration for which its runs were selected.
+    selection_error_seconds: float = 0.0
 
     def list_works(self) -> list[Work]:
         """Return its runs."""
         return [work for batch in self.batches for work in (*batch.works, *batch.late_works)]
 
     def get_seconds(self, now: float) -> float:
-        """Return how long it is expected to take, or has taken if that is longer."""
-        return max(self.expected_seconds, now - self.start_time)
+        """Return the duration for which it was selected, plus the time by which it is late.
+
+        If rounds that were selected as short counted as long, no replica could start a long one.
+        """
+        return max(self.expected_seconds, now - self.start_time) - self.selection_error_seconds
 
 
 class Window(NamedTuple):
@@ -294,10 +296,9 @@ class RunQueue:
         replicas = self.replicas.values()
         return min((item.slowdown for item in replicas if item.worker_count), default=1.0)
 
-    def count_run_deposits(self) -> float:
-        """Return how many deposits a run has that starts now."""
-        run_count = len(self.batches) + sum(len(item.batches) for item in self.list_rounds())
-        return min(math.pow(max(run_count, 1), _PRESSURE_EXPONENT), _MAX_DEPOSIT_COUNT)
+    def count_pending_runs(self) -> int:
+        """Return the number of queued and running batches."""
+        return len(self.batches) + sum(len(item.batches) for item in self.list_rounds())
 
     def list_round_workers(self, replica: Replica) -> list[int]:
         """Return the workers of replica's next round. A busy leader keeps one core for itself."""

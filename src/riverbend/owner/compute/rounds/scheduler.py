@@ -133,16 +133,20 @@ class RoundScheduler:
             account.close_stake(stake, level, is_past_limit)
         if not isinstance(outcome, RoundResult):
             assert isinstance(outcome, RiverbendError)
+            if isinstance(outcome, UnavailableError):
+                ended.replica.ready_time = now + LOSS_BACKOFF_SECONDS
             for batch, scan in zip(ended.batches, call.scans, strict=True):
                 self._fail_scan(ended.replica, batch, scan, outcome)
             return
         if (seconds := now - ended.start_time - ended.expected_seconds) > 0:
             self.queue.charge_researchers(ended, seconds)
-        # A wide plan's estimate is too rough to say anything about ordinary rounds.
-        is_rough = ended.batches[0].statistic.is_wide and self.queue.has_ordinary_runs()
-        update_estimates(ended, outcome, updates_slowdown=ended.is_predictable and not is_rough)
         lost_indexes = {index for item in outcome.scans for index in item.lost_worker_indexes}
         ended.replica.record_losses(ended.worker_indexes, lost_indexes, now)
+        if lost_indexes == ended.worker_indexes:
+            ended.replica.ready_time = now + LOSS_BACKOFF_SECONDS
+        # A wide plan's estimate is too rough to say anything about ordinary rounds.
+        is_rough = ended.batches[0].statistic.is_wide and self.queue.has_ordinary_runs()
+        update_estimates(ended, outcome, ended.is_predictable and not (is_rough or lost_indexes))
         for batch, scan, result in zip(ended.batches, call.scans, outcome.scans, strict=True):
             if result.error:
                 self._fail_scan(ended.replica, batch, scan, decode_error(result.error))
@@ -206,8 +210,10 @@ class RoundScheduler:
             may_take_wide_plan = not has_ordinary_runs or wide_count < max(len(live) - 1, 1)
             if not queue.batches:
                 break
-            if requests := RoundSelector(queue, replica).select_requests(may_take_wide_plan):
+            selector = RoundSelector(queue, replica)
+            if requests := selector.select_requests(may_take_wide_plan):
                 replica.round = new = build_round(requests, replica, queue)
+                new.selection_error_seconds = max(new.expected_seconds - selector.get_seconds(), 0)
                 for account, stake in new.stakes.items():
                     account.open_stake(stake)
                 for account, evidence in new.charges:
@@ -290,8 +296,6 @@ class RoundScheduler:
         )
         # Its other parts may have been interrupted.
         _discard_plans(batch.statistic, scan)
-        if isinstance(error, UnavailableError):
-            replica.ready_time = queue.now + LOSS_BACKOFF_SECONDS
         if not batch.is_needed():
             return
         is_short_of_memory = isinstance(error, tasks.ExecutionError) and any(scan.worker_indexes)

@@ -26,8 +26,8 @@ _SPARE_FACTOR = 1.5
 # A round grows to this many times the wait since its first batch's turn, within these bounds.
 _WAIT_FACTOR, _MIN_ROUND_SECONDS, _MAX_ROUND_SECONDS = 2, 0.08, 0.35
 # It grows up to this many times the duration of its first batch while a further run adds at most
-# this share of the round's time per run.
-_MAX_ROUND_FACTOR, _MAX_MARGINAL_SHARE = 3, 0.75
+# this share of the round's time per run. It then also grows with the wait, up to this time.
+_MAX_ROUND_FACTOR, _MAX_MARGINAL_SHARE, _MAX_EFFICIENT_SECONDS = 3, 0.75, 3.0
 # A run joins no round whose first batch takes this many times as long as its own round would,
 # unless that is within the round's limit, or the run has already waited as long.
 _MAX_DELAY_FACTOR = 4
@@ -40,6 +40,9 @@ _MAX_SKIPPED_COUNT = 8
 # A part waits for the replica that holds its segments until a round there takes this much longer
 # than moving them would.
 _PLACEMENT_SECONDS = 1.0
+# A round that is only late may be on a saturated machine. There a load and a reload are each padded
+# about ten times longer, and a round loads the arrays of several statistics.
+_LATE_LOAD_FACTOR = 40
 # A snapshot's windows together admit new batches for this long, a third of the default deadline.
 _SWEEP_SECONDS = 10.0
 
@@ -81,7 +84,7 @@ class RoundSelector:
         self._queue, self._replica = queue, replica
         self._worker_indexes = queue.list_round_workers(replica)
         self._worker_count = len(self._worker_indexes)
-        self._deposit_count = queue.count_run_deposits()
+        self._pending_count = queue.count_pending_runs()
         # A slower replica gets a smaller round.
         self._slowdown = replica.slowdown / queue.get_min_slowdown()
         self._max_batch_count = _divide_queue(queue, replica)
@@ -96,7 +99,8 @@ class RoundSelector:
         # patient_seconds, the largest of those, and its expected duration.
         self._batch_count = self._run_count = 0
         self._cpu_seconds = self._patient_seconds = self._max_shift = self._seconds = 0.0
-        self._first_seconds = 0.0
+        # The duration of its first batch alone, and its limit while further runs are cheap.
+        self._first_seconds = self._efficient_seconds = 0.0
 
     def select_requests(self, may_take_wide_plan: bool) -> list[ScanRequest]:
         """Return the scans of the next round, if any. The runs of a new batch leave the queue."""
@@ -111,6 +115,10 @@ class RoundSelector:
             self._add_batches([b for b in batches if b in self._queue.batches], may_take_wide_plan)
         replica.window = self._window or replica.window
         return [item for group in self._groups.values() for item in self._form_batches(group)]
+
+    def get_seconds(self) -> float:
+        """Return the expected duration of the selection, which omits the replica's overruns."""
+        return self._seconds
 
     def _add_batches(self, batches: list[Batch], may_take_wide_plan: bool) -> None:
         queue, skipped = self._queue, set[Statistic]()
@@ -230,7 +238,7 @@ class RoundSelector:
         shift = patient_seconds / run_count * math.ceil(run_count / self._worker_count)
         part_seconds += request.estimate_seconds() * request.get_part_share(request.max_part_count)
         demand = Demand(
-            run_count * self._deposit_count,
+            run_count * batch.statistic.account.count_run_deposits(self._pending_count),
             max(shift, max_shift),
             self._slowdown * max(cpu_seconds / self._worker_count, part_seconds),
             max_seconds=first.batch.get_max_seconds(self._queue.now),
@@ -246,6 +254,9 @@ class RoundSelector:
             is_shared = self._queue.count_researchers() > 1
             start_time = self._start_times[batch] if is_shared else batch.queue_time
             waited_seconds = _WAIT_FACTOR * (self._queue.now - start_time)
+            self._efficient_seconds = max(
+                _MAX_ROUND_FACTOR * seconds, min(waited_seconds, _MAX_EFFICIENT_SECONDS)
+            )
             self._round_seconds = min(max(waited_seconds, _MIN_ROUND_SECONDS), _MAX_ROUND_SECONDS)
         self._run_count, self._cpu_seconds = run_count, cpu_seconds
         self._patient_seconds, self._seconds, self._max_shift = patient_seconds, seconds, max_shift
@@ -269,7 +280,7 @@ class RoundSelector:
                 return False
         mean_seconds = self._seconds / self._run_count * batch.run_count
         if seconds - self._seconds <= _MAX_MARGINAL_SHARE * mean_seconds:
-            max_seconds = max(max_seconds, _MAX_ROUND_FACTOR * self._first_seconds)
+            max_seconds = max(max_seconds, self._efficient_seconds)
         deadline = min(batch.works[0].deadline, first.works[0].deadline)
         return seconds <= min(max_seconds, max(deadline - now, self._seconds))
 
@@ -322,13 +333,15 @@ class RoundSelector:
         if load_seconds > work.deadline - queue.now:
             return False
         # This replica later has to load the segments that it evicts for these.
-        seconds = slowdown * _PLACEMENT_SECONDS + 2 * load_seconds
-        seconds = min(seconds, (work.deadline - work.arrival_time) / 2)
+        max_seconds = (work.deadline - work.arrival_time) / 2
+        seconds = min(slowdown * _PLACEMENT_SECONDS + 2 * load_seconds, max_seconds)
         if estimate_delay_seconds(statistic) > seconds or batch.failures.loss_count > 1:
             return True
         if not (running := holder.round):
             return False
-        return running.expected_seconds > seconds or queue.has_passed(running.start_time + seconds)
+        late_seconds = min(seconds + _LATE_LOAD_FACTOR * load_seconds, max_seconds)
+        is_long = running.expected_seconds > seconds
+        return is_long or queue.has_passed(running.start_time + late_seconds)
 
     def _form_batches(self, group: _Group) -> list[ScanRequest]:
         """Merge a group's runs into batches, as few as leave each worker an equal share."""
