@@ -36,7 +36,7 @@ from riverbend.protocol.documents import (
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.configuration import HUB_GROUP, NodeConfig, Profile, load_config
-from riverbend.system.errors import OverloadedError
+from riverbend.system.errors import OverloadedError, UnavailableError
 from riverbend.system.retries import retry_while_unavailable
 from riverbend.system.timers import TIMER_RESOLUTION_SECONDS, Timer
 from riverbend.transport.group import GroupClient
@@ -49,7 +49,9 @@ _PARTIAL_OVERHEAD_BYTES = 640
 _RECORD_BYTES = 360
 # The commit of a batch of holds, and the interval between two.
 _HOLD_SECONDS = 0.008
-_REPORT_INTERVAL_SECONDS, _MAX_REPORT_COUNT = 0.002, 13
+_REPORT_INTERVAL_SECONDS, _RETRY_SECONDS = 0.002, 0.05
+# The outstanding reports of a real owner: usually, and after a reply that took over the third.
+_MAX_REPORT_COUNT, _OVERLOADED_REPORT_COUNT, _OVERLOAD_SECONDS = 13, 2, 0.15
 
 
 class Refusal(NamedTuple):
@@ -106,6 +108,8 @@ class ScriptedOwner:
         self._envelopes = collections.deque[tuple[float, hub_calls.Answer]]()
         self._loop, self._timer = asyncio.get_running_loop(), Timer(self._start_report)
         self._report_count, self._answer_time = 0, 0.0
+        self._max_report_count, self._last_reply = _MAX_REPORT_COUNT, asyncio.Event()
+        self._last_reply.set()
         self._session, self._report_numbers = 0, itertools.count(1)
         self.durations = ReportDurations()
 
@@ -120,8 +124,15 @@ class ScriptedOwner:
         """Return the seconds until the reply."""
         number, sent_at = next(self._report_numbers), time.monotonic()
         report = hub_calls.Report(self._session, budgets=self._budgets, number=number, **fields)
-        # After a change of gateways, a report can overtake the previous one.
-        await retry_while_unavailable(lambda: self._call_hub(report), _REPORT_INTERVAL_SECONDS)
+        previous_reply, reply = self._last_reply, asyncio.Event()
+        self._last_reply = reply
+        try:
+            await self._call_hub(report)
+        except UnavailableError:
+            # After a change of gateways, a report can overtake the previous one.
+            await previous_reply.wait()
+            await retry_while_unavailable(lambda: self._call_hub(report), _RETRY_SECONDS)
+        reply.set()
         return time.monotonic() - sent_at
 
     async def publish_dataset(self, schema: Schema) -> None:
@@ -159,7 +170,7 @@ class ScriptedOwner:
 
     def _start_report(self) -> None:
         """Report the debits and the envelopes that are due."""
-        if self._report_count >= _MAX_REPORT_COUNT:
+        if self._report_count >= self._max_report_count:
             return
         now, debited, answers = self._loop.time() + TIMER_RESOLUTION_SECONDS, [], []
         while self._debits and self._debits[0][0] <= now:
@@ -177,6 +188,8 @@ class ScriptedOwner:
     ) -> None:
         receipt = self._wrap_payload(bytes(_RECORD_BYTES * (len(debited) + len(answers))))
         seconds = await self._send_report(receipt=receipt, answers=answers)
+        is_overloaded = seconds > _OVERLOAD_SECONDS
+        self._max_report_count = _OVERLOADED_REPORT_COUNT if is_overloaded else _MAX_REPORT_COUNT
         self.durations.receipts += [seconds] * bool(debited)
         self.durations.verdicts += [seconds] * bool(answers)
         for answer in debited:

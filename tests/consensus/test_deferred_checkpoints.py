@@ -43,3 +43,15 @@ def test_a_checkpoint_starts_in_the_pause_after_a_burst(tmp_path):
         manager._unsaved_apply_seconds = 0.4
         assert not manager.is_checkpoint_due(100.1)
         assert manager.is_checkpoint_due(101)
+
+
+def test_a_burst_postpones_a_checkpoint_only_up_to_a_bound(tmp_path):
+    with open_storage(tmp_path) as (storage, _):
+        manager = SnapshotManager(storage, None, None, None, None)
+        manager._unsaved_byte_count, manager._last_apply_time = 1, 100
+        manager._unsaved_apply_seconds = 2
+        assert manager.is_checkpoint_due(100.1)
+        assert not manager.is_checkpoint_due(100.1, is_burst=True)
+        assert manager.is_checkpoint_due(101, is_burst=True)
+        manager._unsaved_apply_seconds = 8
+        assert manager.is_checkpoint_due(100.1, is_burst=True)

@@ -128,6 +128,8 @@ class BlobFuzzer:
 
     def _list_referenced_extents(self):
         state, items = self._pair.state, []
+        state.runs.save_rows()
+        state.receipts.save_changes()
         for (run_id,) in state.store.execute("SELECT id FROM runs").fetchall():
             entry = state.runs.find_entry(run_id)
             items += entry.unfinished.partials if entry.unfinished else []

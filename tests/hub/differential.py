@@ -20,6 +20,7 @@ from riverbend.migrations.format5.closures import ClosureDocument
 from riverbend.migrations.format5.hub import commands as old_commands
 from riverbend.migrations.format5.hub import schema as old_schema
 from riverbend.migrations.format5.hub.machine import HubState as OldState
+from riverbend.migrations.format5.hub.owners import OwnerRecord as OldOwnerRecord
 from riverbend.migrations.format5.hub.run import Phase
 from riverbend.migrations.format5.hub.run import Run as OldRun
 from riverbend.migrations.format5.hub.verdicts import build_run as build_old_run
@@ -84,6 +85,11 @@ def build_old_closure(run):
     names += ("commitments", "publication_ids", "charges")
     fields = {name: getattr(run, name) for name in names}
     return ClosureDocument(run_id=run.id, run_digest=run.compute_digest(), **fields)
+
+
+def decode_old_fields(record):
+    """Return the fields of an encoded OwnerRecord that format 5 has."""
+    return decode(record, OldOwnerRecord)
 
 
 def pack_old_report(owner, report, store_item):
@@ -207,8 +213,12 @@ class Comparison:
 
     def _compare_states(self, tables=_TABLES):
         old, new = self._old, self._new
+        new.runs.save_rows()
+        new.receipts.save_changes()
         for table in tables:
             rows = [list(state.store.execute(f"SELECT * FROM {table}")) for state in (old, new)]
+            if table == "owners":
+                rows = [[(name, decode_old_fields(item)) for name, item in part] for part in rows]
             assert rows[0] == rows[1], f"the table {table} differs"
         for (run_id,) in old.store.execute("SELECT id FROM runs").fetchall():
             expected = describe_entry(old.runs.find_entry(run_id), OldRun)
@@ -222,9 +232,9 @@ class Comparison:
         index = next(self._numbers)
         expected = self._old.apply(index, encode(old_command or command))
         if self._new:
-            self._unflushed.apply(index, encode(command))
-            result = describe_result(self._new.apply(index, encode(command)), Run)
-            assert result == describe_result(expected, OldRun), "the results differ"
+            for state in (self._new, self._unflushed):
+                result = describe_result(state.apply(index, encode(command)), Run)
+                assert result == describe_result(expected, OldRun), "the results differ"
             self._compare_states()
         return expected
 

@@ -39,6 +39,7 @@ class Hub:
             runs=runs,
             answer_counts=collections.Counter(),
             owner_loads=collections.defaultdict(OwnerLoad),
+            escrow_windows={},
             prices=SimpleNamespace(prices={}),
             ballots=SimpleNamespace(researcher_counts=collections.Counter()),
         )
@@ -65,7 +66,7 @@ class Hub:
             deadline_milliseconds=1000 * deadline_seconds,
             waited_milliseconds=0,
             submission_time=self.now,
-            terms=SimpleNamespace(request_id=request_id),
+            terms=SimpleNamespace(request_id=request_id, epsilon=1),
             phase=Phase.RUNNING,
         )
 

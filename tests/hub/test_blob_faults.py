@@ -14,7 +14,11 @@ from riverbend.hub import messages
 from riverbend.hub.blobs import calls
 from riverbend.hub.blobs.files import BlobFiles
 from riverbend.hub.blobs.format import BlobBuilder
-from riverbend.hub.blobs.maintenance import ORPHAN_PASS_COUNT, StoreMaintenance
+from riverbend.hub.blobs.maintenance import (
+    BURST_ORPHAN_PASS_COUNT,
+    ORPHAN_PASS_COUNT,
+    StoreMaintenance,
+)
 from riverbend.hub.blobs.store import BlobStore
 from riverbend.hub.state import commands
 from riverbend.system.errors import UnavailableError
@@ -34,7 +38,7 @@ class Machine:
         self.name, self.directory, self.table = directory.name, directory, table
         self.path = directory / f"{BLOB_ID:016x}.blob"
         self.files = BlobFiles(directory)
-        self.peers, self.disk_errors = {}, []
+        self.peers, self.disk_errors, self.is_in_burst = {}, [], False
         self.before_fence = self.after_read = lambda: asyncio.sleep(0)
         self.restart_node()
 
@@ -66,7 +70,9 @@ class Machine:
             case messages.ListBlobs():
                 sizes = [row[:2] for row in self.table.list_blobs(self.name)]
                 erasures = self.table.list_erasures()
-                return messages.BlobListing(sizes, set(dict(sizes)), erasures, False)
+                return messages.BlobListing(
+                    sizes, set(dict(sizes)), erasures, False, self.is_in_burst
+                )
             case messages.FenceStore():
                 await self.before_fence()
                 self._fence_store()
@@ -146,6 +152,17 @@ async def test_an_unreferenced_tail_torn_at_any_byte_is_truncated(machines):
         machine.restart_node()
         await machine.run_passes(ORPHAN_PASS_COUNT)
         assert machine.path.read_bytes() == CONTENT[: OFFSETS[1]]
+
+
+async def test_a_collection_fails_no_commit_that_waits_in_a_burst(machines):
+    machine = machines[0]
+    await append_chunks(machines, 0)
+    second, _ = [await store_chunk(machines[:2], index) for index in (1, 2)]
+    machine.is_in_burst = True
+    await machine.run_passes(2 * ORPHAN_PASS_COUNT)
+    commit_chunk(machine.table, second)
+    await machine.run_passes(BURST_ORPHAN_PASS_COUNT)
+    assert machine.path.read_bytes() == CONTENT[: OFFSETS[2]]
 
 
 async def test_only_the_next_chunk_of_the_same_incarnation_is_acknowledged(machines):

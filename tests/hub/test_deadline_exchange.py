@@ -44,3 +44,24 @@ def test_late_admissions_start_exchanges_at_a_bounded_cost(
     loop.run_until_complete(track_late_runs())
     assert request_times[0] < 0.1
     assert len(request_times) == expected_count
+
+
+@pytest.mark.parametrize(("run_count", "expected_seconds"), [(10, 0.04), (500, 2), (5000, 9)])
+def test_a_backlog_postpones_the_exchange_for_up_to_a_third_of_the_deadline(
+    loop, run_count, expected_seconds
+):
+    hub = HubHarness().integrate()
+    runs, unix_milliseconds = admit_runs(hub, run_count), [0]
+
+    async def measure_delay():
+        deadlines = Deadlines(hub.state, lambda: True, lambda: unix_milliseconds[0], b"")
+        exchange = DeadlineExchange(deadlines, None, None)
+        for run in runs:
+            run.admitted_at, run.deadline_milliseconds = 0, 30_000
+            unix_milliseconds[0] = 1000 * (run is runs[-1])
+            deadlines.track_run(run, is_replayed=False)
+        start_time = loop.time()
+        await exchange._has_work.wait()
+        return loop.time() - start_time
+
+    assert loop.run_until_complete(measure_delay()) == pytest.approx(expected_seconds, abs=0.01)

@@ -32,6 +32,8 @@ EXPECTED_PATHS = {
 @pytest.fixture(autouse=True)
 def _defer_few_runs(monkeypatch):
     monkeypatch.setattr(runs, "DEFERRED_RUN_COUNT", 3)
+    monkeypatch.setattr(runs, "MAX_UNSAVED_RUN_COUNT", 4)
+    monkeypatch.setattr(runs, "_SAVED_GROUP_SIZE", 1)
 
 
 @pytest.mark.parametrize("first_seed", [0, 1])
@@ -48,6 +50,10 @@ def _clear_first(name, function, table, *arguments):
 def _ignore_returned_closures(apply_answers, rule, *arguments):
     rule._runs.ids_with_closure.clear()
     return apply_answers(rule, *arguments)
+
+
+def _skip_unsaved_ids(list_stored_ids, table, run_ids):
+    return list_stored_ids(table, run_ids) - table._new_rows.keys()
 
 
 def _omit_charges(build_closure, run):
@@ -74,6 +80,9 @@ BUGS = {
         hub_format6, "convert_tables", _drop_old_answers
     ),
     "admitting a final run again": replace_result(RunTable, "list_stored_ids", set()),
+    "listing no run whose row is unsaved": Injection(
+        RunTable, "list_stored_ids", _skip_unsaved_ids
+    ),
     "forgetting a refusal": Injection(
         AttemptTable, "check_attempt", functools.partial(_clear_first, "_next_numbers")
     ),

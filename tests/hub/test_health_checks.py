@@ -23,6 +23,9 @@ from riverbend.transport.endpoint import Endpoint
 from riverbend.transport.group import GroupClient
 from riverbend.transport.identity import Credentials
 from tests.deploy.waiting import wait_until
+from tests.hub.test_silence_monitor import loop
+
+__all__ = ["loop"]
 
 
 def test_a_call_passes_a_paused_replica_without_its_hedge_delay(create_cluster):
@@ -88,6 +91,7 @@ async def test_a_gateway_without_a_quorum_of_blob_stores_withholds_health_checks
     peer_calls = asyncio.gather(*(peer.call(None) for peer in blob_store.peers.values()))
     await asyncio.sleep(1.1)
     link = Mock(handlers=collections.defaultdict(list), pass_barrier=lambda: asyncio.sleep(0))
+    link.stall_seconds = 0
     checks = HealthChecks(link, blob_store)
     [record_progress] = link.handlers[messages.AnnounceProgress]
     for role in ("admin", "owner"):
@@ -106,7 +110,7 @@ async def test_a_waiting_researcher_gets_keepalives_only_while_the_machine_can_s
     can_reach_quorum,
 ):
     link = Mock(handlers=collections.defaultdict(list), send_call=lambda *_: asyncio.Future())
-    gateway = Gateway(Mock(), link, Mock(can_reach_quorum=lambda: can_reach_quorum))
+    gateway = Gateway(Mock(), link, Mock(can_reach_quorum=lambda _: can_reach_quorum))
     connection = Mock(peer=SimpleNamespace(role="researcher", name="rika"))
     gateway.handle_call(connection, 1, encode(hub_calls.GetRequestStatus("0", wait=True)))
     await asyncio.sleep(0.8)
@@ -114,6 +118,30 @@ async def test_a_waiting_researcher_gets_keepalives_only_while_the_machine_can_s
     for handle_feed in 2 * link.handlers[messages.Feed]:
         handle_feed(messages.Feed(0, "", "", 0, [], [], [], False))
     assert connection.send_keepalive.call_count == can_reach_quorum
+
+
+@pytest.mark.parametrize(("stall_seconds", "expected_counts"), [(0, (0, 0)), (2, (2, 5))])
+def test_a_gateway_vouches_for_a_pausing_replica_only_as_long_as_its_backlog_explains(
+    loop, stall_seconds, expected_counts
+):
+    async def count_signals():
+        link = Mock(handlers=collections.defaultdict(list), stall_seconds=stall_seconds)
+        link.send_call = link.pass_barrier = lambda *_: asyncio.Future()
+        gateway, send_reply = Gateway(Mock(), link, Mock()), Mock()
+        connection = Mock(peer=SimpleNamespace(role="owner", name="a"), is_closed=False)
+        gateway.accept_connection(connection)
+        gateway.handle_call(connection, 1, encode(hub_calls.ListDatasets()))
+        for record_progress in link.handlers[messages.AnnounceProgress]:
+            record_progress(messages.AnnounceProgress())
+        for _ in range(6):
+            await asyncio.sleep(0.9)
+            connection.on_health_check(connection, send_reply)
+        for task in asyncio.all_tasks() - {asyncio.current_task()}:
+            task.cancel()
+        await asyncio.sleep(0.1)
+        return send_reply.call_count, connection.send_progress_notice.call_count
+
+    assert loop.run_until_complete(count_signals()) == expected_counts
 
 
 def test_a_machine_that_reaches_no_other_blob_store_reports_a_problem(create_cluster):

@@ -55,6 +55,8 @@ def list_refused_blobs(command, result):
 def check_references(state):
     """Each blob's reference count is the number of its items that the state needs."""
     execute, runs = state.store.execute, state.runs
+    runs.save_rows()
+    state.receipts.save_changes()
     rows = execute("SELECT record FROM run_records JOIN closures USING (attempt)")
     unarchived_runs = (*runs.unfinished.values(), *(decode(record, Run) for (record,) in rows))
     items = [item for run in unarchived_runs for item in run.partials]

@@ -72,6 +72,7 @@ class HubLogChecker:
         self.removed_owners = set(state.owners.removed_names)
         if state.generations.current != self.generation:
             self._start_generation(state.generations.current)
+            state.runs.save_rows()
             run_ids = [run_id for (run_id,) in state.store.execute("SELECT id FROM runs")]
         decided_ids = {*self.open_attempts, *(key for key in self.closures if self.closures[key])}
         reports = []

@@ -179,8 +179,7 @@ def test_an_overloaded_hospital_keeps_delivering(scenario):
         run_ids += start_runs(scenario, 1, deadline_seconds=6)
         scenario.simulation.run_for(0.5)
     scenario.simulation.run_for(10)
-    answers = scenario.checker.hub.answers
-    assert [answers[key][OWNER] for key in run_ids[25:]].count("delivered") >= 4
+    assert list(map(scenario.get_answer, run_ids[25:])).count("delivered") >= 4
 
 
 def test_a_resumed_run_cannot_pass_a_budget_that_was_lowered_meanwhile(scenario):
@@ -241,7 +240,6 @@ def test_a_backlog_at_an_allowance_of_zero_refuses_no_other_researcher(scenario)
     assert set(map(scenario.wait_for_answer, backlog_ids)) == {"delivered"}
 
 
-@mark_known_issue("admission does not count the round trips of a window below one charge")
 def test_a_burst_at_an_allowance_of_zero_makes_no_admitted_run_late(scenario):
     set_budget(scenario, 100)
     scenario.set_policy(escrow_allowance=0)

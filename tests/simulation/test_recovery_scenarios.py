@@ -190,6 +190,7 @@ def _keep_assumptions(end_generation, generations, is_history_lost):
 
 
 def _list_every_run(start_session, state, *arguments):
+    state.runs.save_rows()
     run_ids = [run_id for (run_id,) in state.store.execute("SELECT id FROM runs")]
     return replace(start_session(state, *arguments), open_run_ids=run_ids)
 

@@ -75,7 +75,8 @@ def compute_checksum(page_checksums: "array[int]") -> int:
 
 
 def _set_element(values: "array[int]", index: int, value: int) -> None:
-    values.extend([0] * (index + 1 - len(values)))
+    if index >= len(values):
+        values.extend([0] * (index + 1 - len(values)))
     values[index] = value
 
 

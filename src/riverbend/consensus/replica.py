@@ -83,6 +83,8 @@ class Replica:
         self.has_scanned_since: Callable[[float], bool] = lambda _: False
         # Returns whether a new leader would have to repeat work of this one.
         self.has_work: Callable[[], bool] = lambda: False
+        # Returns whether so many callers wait that a checkpoint should be postponed.
+        self.is_in_burst: Callable[[], bool] = lambda: False
         # The iterations of the event loop from an event to its messages and applies. With several,
         # a chain of tasks and futures passes in the cheap iterations between two flushes of a busy
         # replica. See journal/run-latency.md.
@@ -524,7 +526,8 @@ class Replica:
 
     def _start_checkpoint_if_due(self) -> None:
         is_idle = not self._checkpoint_task or self._checkpoint_task.done()
-        if is_idle and self._snapshots.is_checkpoint_due(self._node.clock.monotonic_time):
+        now = self._node.clock.monotonic_time
+        if is_idle and self._snapshots.is_checkpoint_due(now, self.is_in_burst()):
             self._checkpoint_task = self._start_task(self._snapshots.write_checkpoint())
 
     def _record_membership_if_due(self) -> None:

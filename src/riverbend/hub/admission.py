@@ -33,6 +33,8 @@ UNTIMED_RUN_COUNT, _UNTIMED_DEADLINE_SHARE = 900, 0.2
 _MEASUREMENT_SECONDS = 3.0
 # Too few runs of this cost finish in that time, so their owner is assumed to have this speed.
 _COSTLY_RUN_SECONDS, _ASSUMED_SPEED = 0.2, 0.8
+# The runs of this cost that all machines admit within one commit could together miss a deadline.
+_PACED_RUN_SECONDS = 0.1
 # A commit this slow shows that answers are queued at the hub, so that owners only seem slow.
 # A run that cannot wait for the end of that expects them to get this much faster.
 _SLOW_COMMIT_SECONDS, _RECOVERY_FACTOR = 0.25, 2
@@ -181,9 +183,13 @@ class AdmissionControl:
         short_count = min(config.max_open_runs_per_owner, _SHORT_RUN_COUNT)
         inboxes, reserved_counts = state.runs.inboxes, self._owner_counts
         max_costs, result = self.backlogs.max_costs, None
+        compute_window_cost = self.backlogs.compute_window_cost
+        epsilon = run.terms.epsilon if run.terms else 0
         for owner in run.owners:
             open_count = len(inboxes[owner]) + reserved_counts[owner]
-            if open_count >= short_count or open_count * max_costs[owner] >= _SHORT_WORK_SECONDS:
+            max_cost = max(max_costs[owner], compute_window_cost(owner, epsilon))
+            is_long = open_count >= short_count or open_count * max_cost >= _SHORT_WORK_SECONDS
+            if is_long or max_cost >= _PACED_RUN_SECONDS:
                 obstacle = self._assess_owner(owner, open_count, run, costs)
                 if isinstance(obstacle, Overload):
                     return obstacle
@@ -214,9 +220,13 @@ class AdmissionControl:
             return None
         now, deadline_seconds = self._get_time(), run.deadline_milliseconds / 1000
         backlog = self.backlogs.get_backlog(owner, now)
-        cost = costs[owner] = self.backlogs.costs[owner].get(run.request_id, MIN_COST_SECONDS)
+        cost = costs[owner] = self.backlogs.compute_cost(owner, run.terms)
         work = self._owner_work[owner, False]
         work += self._owner_work[owner, True] * (cost >= LONG_COST_SECONDS)
+        # The other machines may be proposing as much, which this one learns with its next commit.
+        is_unknown = work * (self._count_machines() - 1) >= _SHORT_WORK_SECONDS
+        if is_unknown and cost >= _PACED_RUN_SECONDS and _may_wait(run):
+            return Undecided()
         work = backlog.get_preceding_work(run.researcher, cost) + max(work, 0)
         # The number of open runs that precede run, if they had the mean cost.
         rank = open_count * min(work / max(backlog.work, MIN_COST_SECONDS), 1)

@@ -9,11 +9,14 @@ from dataclasses import dataclass, field
 
 from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.run import Run
+from riverbend.privacy.limits import PriceTerms
 
 # No run costs an owner less, since its leader handles each one. This is also an unreported cost.
 MIN_COST_SECONDS = 0.001
 # Owners keep a replica free of runs that cost this much, so cheaper ones do not wait for them.
 LONG_COST_SECONDS = 1.0
+# An idle owner has not measured its reports, so each counts as at least this long.
+_MIN_REPORT_SECONDS = 0.05
 _MAX_COST_COUNT = 1024
 # A backlog is counted again after this long, or after the second for each open run of the hub.
 _SAMPLE_SECONDS, _SAMPLE_SECONDS_PER_RUN = 0.1, 100e-6
@@ -90,9 +93,24 @@ class Backlogs:
             is_max_lost |= costs.pop(next(iter(costs))) == max_cost > MIN_COST_SECONDS
         self.max_costs[owner] = max(costs.values()) if is_max_lost else max_cost
 
-    def _get_cost(self, costs: dict[str, float], run_id: str) -> float:
+    def compute_window_cost(self, owner: str, epsilon: int) -> float:
+        """Return how long a run at epsilon holds the whole escrow window of owner.
+
+        Its debit is in the window for two reports: that of its receipt, and that of its envelope.
+        """
+        if not (epsilon and (window := self._state.escrow_windows.get(owner))):
+            return 0.0
+        report_seconds = self._state.owner_loads[owner].report_milliseconds / 1000
+        return 2 * max(report_seconds, _MIN_REPORT_SECONDS) / (window // epsilon or 1)
+
+    def compute_cost(self, owner: str, terms: PriceTerms) -> float:
+        """Return how long a run holds the workers or the escrow window of owner."""
+        scan_cost = self.costs[owner].get(terms.request_id, MIN_COST_SECONDS)
+        return max(scan_cost, self.compute_window_cost(owner, terms.epsilon))
+
+    def _get_cost(self, owner: str, run_id: str) -> float:
         price = self._state.prices.prices.get(run_id)
-        return costs.get(price.terms.request_id, MIN_COST_SECONDS) if price else 0.0
+        return self.compute_cost(owner, price.terms) if price else 0.0
 
     def record_opened_run(self, run: Run) -> None:
         """Add a run that has just become running to the backlogs of its owners."""
@@ -102,7 +120,7 @@ class Backlogs:
                 # The owner has been idle.
                 del self._backlogs[owner]
             else:
-                cost = backlog.costs[run.id] = self._get_cost(self.costs[owner], run.id)
+                cost = backlog.costs[run.id] = self._get_cost(owner, run.id)
                 backlog.work += cost
                 backlog.long_work += cost * (cost >= LONG_COST_SECONDS)
 
@@ -117,8 +135,8 @@ class Backlogs:
             backlog = self._backlogs[owner] = Backlog(now, now, self._state.answer_counts[owner])
             backlog.periods.append((now, 0.0))
         self._measure_speed(owner, backlog, now)
-        costs, shares = self.costs[owner], collections.defaultdict[str, float](float)
-        backlog.costs = {run_id: self._get_cost(costs, run_id) for run_id in inbox}
+        shares = collections.defaultdict[str, float](float)
+        backlog.costs = {run_id: self._get_cost(owner, run_id) for run_id in inbox}
         for run, cost in zip(inbox.values(), backlog.costs.values(), strict=True):
             shares[run.researcher] += cost
         backlog.work, backlog.sample_time = sum(shares.values()), now

@@ -23,6 +23,8 @@ _REQUEST_INTERVAL_SECONDS = 1.0
 # In a backlog every admission is applied late, and every replica reads all open runs in each
 # request and answer. So such admissions cause a request only after this long for each open run.
 _BACKLOG_SECONDS_PER_RUN = 0.0005
+# Most backlogs end long before any deadline, so the request also waits this long for each.
+_DELAY_SECONDS_PER_RUN = 0.004
 # Untimed runs wait this long for the other replicas' answers.
 _ANSWER_TIMEOUT_SECONDS = 0.5
 _POLL_SECONDS = 0.02
@@ -47,9 +49,13 @@ class DeadlineExchange:
         self._backlog_timer = Timer(self.request_times)
         deadlines.on_late_timer = self._handle_late_timer
 
-    def _handle_late_timer(self, is_replayed: bool) -> None:
-        due_time = self._request_time + len(self._deadlines.expiry_times) * _BACKLOG_SECONDS_PER_RUN
-        if is_replayed or due_time <= self._loop.time():
+    def _handle_late_timer(self, is_replayed: bool, slack_seconds: float) -> None:
+        now, run_count = self._loop.time(), len(self._deadlines.expiry_times)
+        due_time = max(
+            self._request_time + run_count * _BACKLOG_SECONDS_PER_RUN,
+            now + min(run_count * _DELAY_SECONDS_PER_RUN, slack_seconds),
+        )
+        if is_replayed or due_time <= now:
             self.request_times()
         else:
             self._backlog_timer.schedule_at(due_time)

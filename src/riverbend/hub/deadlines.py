@@ -26,6 +26,8 @@ _CHECK_INTERVAL_SECONDS = 0.05
 # An admitted_at this far from the wall clock suggests that the admission was applied late. That
 # only starts an exchange, so a wrong wall clock changes no timer.
 _LAG_MILLISECONDS = 500
+# A backlog may postpone that exchange until this share of the run's deadline has passed.
+_UNCORRECTED_SHARE = 1 / 3
 _MIN_CORRECTION_SECONDS = 0.02
 
 
@@ -43,8 +45,9 @@ class Deadlines:
         clock_name: bytes,
     ) -> None:
         self.on_due: Callable[[], None] = lambda: None
-        # Called with is_replayed when a timer may have started late.
-        self.on_late_timer: Callable[[bool], None] = lambda _: None
+        # Called when a timer may have started late, with is_replayed and the seconds for which its
+        # correction can wait.
+        self.on_late_timer: Callable[[bool, float], None] = lambda *_: None
         # Called with each run whose timer is corrected.
         self.on_correction: Callable[[Run], None] = lambda _: None
         self.expiry_times: dict[str, float] = {}
@@ -83,8 +86,10 @@ class Deadlines:
         elif is_replayed:
             self.untimed_run_ids.add(run.id)
         self._set_expiry_time(run.id, start_time + duration_seconds)
-        if is_replayed or abs(self._get_unix_milliseconds() - run.admitted_at) > _LAG_MILLISECONDS:
-            self.on_late_timer(is_replayed)
+        lag_milliseconds = abs(self._get_unix_milliseconds() - run.admitted_at)
+        if is_replayed or lag_milliseconds > _LAG_MILLISECONDS:
+            slack_seconds = duration_seconds * _UNCORRECTED_SHARE - lag_milliseconds / 1000
+            self.on_late_timer(is_replayed, slack_seconds)
 
     def record_quorum(self) -> None:
         """Note that the hub has a quorum now. Extend the timers if it may have had none."""
@@ -98,7 +103,7 @@ class Deadlines:
             self._set_expiry_time(run_id, expiry_time + outage_seconds)
             if run := self._state.runs.running.get(run_id):
                 self.on_correction(run)
-        self.on_late_timer(True)
+        self.on_late_timer(True, 0.0)
 
     def _set_expiry_time(self, run_id: str, expiry_time: float) -> None:
         self.expiry_times[run_id] = expiry_time

@@ -4,6 +4,7 @@ Each run is encoded once for all gateways, which derive their owners' inboxes an
 """
 
 import asyncio
+import collections
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -17,29 +18,30 @@ from riverbend.hub.state.machine import HubState
 from riverbend.hub.state.run import Phase, Run
 from riverbend.protocol.closures import DELIVERED, PENDING
 from riverbend.protocol.encoding import encode
-from riverbend.system.timers import Timer
+from riverbend.system.timers import TIMER_RESOLUTION_SECONDS, Timer
 from riverbend.transport.rpc import Connection
 
 _PROGRESS_INTERVAL_SECONDS = 0.2
 # While commands are applied, a gateway without changes gets an empty Feed after this long. That
 # spares it the calls with which it would check that its feed is recent.
 _EMPTY_FEED_SECONDS = 0.05
+_ENDED_RUN_DELAY_SECONDS = 0.05
 # Up to this many owners all use the leader, which saves two hops per commit and lets their reports
 # share blobs. More owners stay spread over the machines.
 _MAX_OWNERS_AT_LEADER = 50
 # With no more open runs than this, researchers are sent to the leader too.
 _MAX_RUNS_AT_LEADER = 4
+# With more open runs than the first, a pause is more likely work than a fault, and every caller's
+# failover would multiply that work. So gateways wait longer. See journal/thousand.md.
+_MAX_SHORT_BACKLOG_COUNT, _STALL_SECONDS_PER_RUN, _MAX_STALL_SECONDS = 1000, 0.0003, 3.0
 # Each Feed looks at this many runs of a gateway for new partials. Other results are sent whole.
 _MAX_STREAMED_RUN_COUNT = 32
-# The owners that an item of a Feed concerns, and the encoded item.
-_EncodedItem = tuple[list[str], msgspec.Raw]
 
 
 @dataclass(slots=True, eq=False)
 class Subscription:
-    """What one gateway is sent. owners are those that pull from it."""
+    """What one gateway is sent, besides the changes of the owners that pull from it."""
 
-    owners: set[str] = field(default_factory=set)
     final_runs: list[Run] = field(default_factory=list)
     stalled_run_ids: list[str] = field(default_factory=list)
     sent_at: float = -math.inf
@@ -68,11 +70,6 @@ class Subscription:
                             items.append(messages.AcceptedPartial(run.id, key, item))
         return items
 
-    def select_items(self, items: list[_EncodedItem]) -> list[Any]:
-        """Return the items that concern a subscribed owner."""
-        is_disjoint = self.owners.isdisjoint
-        return [item for owners, item in items if not is_disjoint(owners)] if self.owners else []
-
 
 class FeedPublisher:
     """Collects changes while commands are applied. publish_changes must follow each batch."""
@@ -87,6 +84,8 @@ class FeedPublisher:
         self._compute_period = compute_period
         self._loop = asyncio.get_running_loop()
         self._children: dict[Connection, Subscription | None] = {}
+        # By owner, those of the gateways that it pulls from.
+        self._subscriptions: dict[str, set[Subscription]] = collections.defaultdict(set)
         # The latest message of each type that a new child needs.
         self._settings: dict[type, messages.Setting] = {}
         self._watchers: dict[str, list[Subscription]] = {}
@@ -94,7 +93,10 @@ class FeedPublisher:
         self._opened_runs: list[Run] = []
         self._opened_runs_sent_at = -math.inf
         self._opened_runs_timer = Timer(self.publish_opened_runs)
+        # Owners need only a closure with an exclusion at once. The others share a later Feed.
         self._ended_runs: list[Run] = []
+        self._ended_runs_due_time = math.inf
+        self._ended_runs_timer = Timer(self.publish_changes)
         self._returned_run_ids: list[str] = []
         self._stall_timer = Timer(self.publish_changes)
         self._changed_owners: set[str] = set()
@@ -109,7 +111,17 @@ class FeedPublisher:
 
     def remove_child(self, child: Connection) -> None:
         """Forget a child that has exited."""
-        del self._children[child]
+        if subscription := self._children.pop(child):
+            for subscriptions in self._subscriptions.values():
+                subscriptions.discard(subscription)
+
+    def subscribe_owner(self, owner: str, subscription: Subscription) -> None:
+        """Send the changes of owner to the gateway of subscription."""
+        self._subscriptions[owner].add(subscription)
+
+    def unsubscribe_owner(self, owner: str, subscription: Subscription) -> None:
+        """Undo subscribe_owner."""
+        self._subscriptions[owner].discard(subscription)
 
     def send_message(self, message: messages.NodeMessage) -> None:
         """Send message to every child."""
@@ -141,13 +153,26 @@ class FeedPublisher:
             self._opened_runs.append(run)
         elif run.phase == Phase.SUPERSEDED:
             self._changed_owners.update(run.list_owners(PENDING))
-            self._ended_runs.append(run)
+            self._add_ended_run(run, is_urgent=True)
         elif run.phase == Phase.FINAL:
-            self._ended_runs.append(run)
+            is_plain = not run.is_resumed and run.generation == self._state.generations.current
+            self._add_ended_run(run, not is_plain or run.answers.count(DELIVERED) < len(run.owners))
             for subscription in self._watchers.pop(run.id, ()):
                 subscription.final_runs.append(run)
             if run.generation != self._state.generations.current:
                 self._returned_run_ids.append(run.id)
+
+    def _add_ended_run(self, run: Run, is_urgent: bool) -> None:
+        self._ended_runs.append(run)
+        due_time = self._loop.time() + (0.0 if is_urgent else _ENDED_RUN_DELAY_SECONDS)
+        self._ended_runs_due_time = min(self._ended_runs_due_time, due_time)
+
+    def _take_ended_runs(self, shares_feed: bool) -> list[Run]:
+        if not shares_feed and self._loop.time() < self._ended_runs_due_time:
+            self._ended_runs_timer.schedule_at(self._ended_runs_due_time + TIMER_RESOLUTION_SECONDS)
+            return []
+        runs, self._ended_runs, self._ended_runs_due_time = self._ended_runs, [], math.inf
+        return runs
 
     def record_stall(self, run: Run) -> None:
         """Tell the gateways that watch run that it has a provisional result."""
@@ -192,11 +217,12 @@ class FeedPublisher:
         now, period_seconds = self._loop.time(), self._compute_period()
         is_small_network = len(self._state.owners.records) <= _MAX_OWNERS_AT_LEADER
         is_quiet = len(self._state.runs.running) <= _MAX_RUNS_AT_LEADER
-        new_runs, ended_runs = self._take_opened_runs(period_seconds), self._ended_runs
-        if not any(item and item.owners for item in self._children.values()):
-            new_runs = ended_runs = []
-        opened_items = [self._encode_run(run) for run in new_runs if run.phase == Phase.RUNNING]
-        ended_items = [(run.owners, msgspec.Raw(encode(run))) for run in ended_runs]
+        new_runs = self._take_opened_runs(period_seconds)
+        ended_runs = self._take_ended_runs(bool(new_runs or self._changed_owners or self._is_reset))
+        new_runs = [run for run in new_runs if run.phase == Phase.RUNNING]
+        opened_items = self._route_runs(new_runs, self._encode_opened_run)
+        ended_items = self._route_runs(ended_runs, encode)
+        changed_owners = sorted(self._changed_owners)
         feed = messages.Feed(
             sent_at=now,
             owner_address=self.leader_address if is_small_network else "",
@@ -207,13 +233,16 @@ class FeedPublisher:
             final_runs=[],
             is_reset=self._is_reset,
             returned_run_ids=self._returned_run_ids,
+            stall_seconds=self._estimate_stall_seconds(),
         )
         for child, subscription in self._children.items():
             if subscription is None:
                 continue
-            feed.opened_runs = subscription.select_items(opened_items)
-            feed.ended_runs = subscription.select_items(ended_items)
-            feed.changed_owners = sorted(subscription.owners & self._changed_owners)
+            feed.opened_runs = opened_items.get(subscription, [])
+            feed.ended_runs = ended_items.get(subscription, [])
+            feed.changed_owners = [
+                owner for owner in changed_owners if subscription in self._subscriptions[owner]
+            ]
             feed.final_runs, subscription.final_runs = subscription.final_runs, []
             changes = (feed.opened_runs, feed.changed_owners, feed.final_runs, feed.is_reset)
             feed.stalled_run_ids, subscription.stalled_run_ids = subscription.stalled_run_ids, []
@@ -230,15 +259,31 @@ class FeedPublisher:
                 # The next iteration of a busy event loop is milliseconds away.
                 child.buffer_message(encode(feed))
                 child.flush()
-        self._changed_owners, self._ended_runs, self._is_reset = set(), [], False
-        self._returned_run_ids = []
+        self._changed_owners, self._is_reset, self._returned_run_ids = set(), False, []
+
+    def _estimate_stall_seconds(self) -> float:
+        excess_count = max(len(self._state.runs.running) - _MAX_SHORT_BACKLOG_COUNT, 0)
+        return min(excess_count * _STALL_SECONDS_PER_RUN, _MAX_STALL_SECONDS)
 
     def describe_run(self, run: Run) -> messages.OpenedRun:
         """Return what owners pull of a running run."""
         expiry_time = self._deadlines.expiry_times[run.id]
         return messages.OpenedRun(run.sequence, expiry_time, run.signed, run.follows_loss)
 
-    def _encode_run(self, run: Run) -> _EncodedItem:
-        item, is_unanswered = self.describe_run(run), run.answers.count(PENDING) == len(run.owners)
-        item.owners = run.owners if is_unanswered else run.list_owners(PENDING)
-        return item.owners, msgspec.Raw(encode(item))
+    def _encode_opened_run(self, run: Run) -> bytes:
+        item = self.describe_run(run)
+        item.owners = run.list_owners(PENDING)
+        return encode(item)
+
+    def _route_runs(
+        self, runs: list[Run], encode_run: Callable[[Run], bytes]
+    ) -> dict[Subscription, list[Any]]:
+        """Return the encoded runs for each gateway from which one of their owners pulls."""
+        items: dict[Subscription, list[Any]] = collections.defaultdict(list)
+        find_subscriptions = self._subscriptions.get
+        for run in runs:
+            if found := [*filter(None, map(find_subscriptions, run.owners))]:
+                item = msgspec.Raw(encode_run(run))
+                for subscription in set().union(*found):
+                    items[subscription].append(item)
+        return items

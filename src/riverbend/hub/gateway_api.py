@@ -8,7 +8,7 @@ import msgspec
 
 from riverbend.consensus.replica import Replica
 from riverbend.hub import messages
-from riverbend.hub.admission import AdmissionControl, Undecided
+from riverbend.hub.admission import AdmissionControl, Overload, Undecided
 from riverbend.hub.ballot_timer import BallotTimer
 from riverbend.hub.deadline_exchange import DeadlineExchange
 from riverbend.hub.deadlines import Deadlines
@@ -168,19 +168,23 @@ class GatewayApi:
         results: dict[int, AdmissionResult] = {}
         proposed: dict[int, commands.Admission] = {}
         try:
-            for index, admission in enumerate(call.admissions):
-                if self._admission.reserve_capacity(admission) is None:
-                    proposed[index] = admission
-            if len(proposed) < len(call.admissions):
+            obstacles = list(map(self._admission.reserve_capacity, call.admissions))
+            proposed = {key: item for key, item in enumerate(call.admissions) if not obstacles[key]}
+            if any(isinstance(obstacle, Overload) for obstacle in obstacles):
                 # A refusal takes a linearizable read: this replica may lack the run, or closures.
                 await self._pass_barrier()
+            if any(obstacles):
                 for index, admission in enumerate(call.admissions):
                     if index in proposed:
                         continue
                     is_repeated = admission.run_id in self._state.ballots.ballots or bool(
                         self._state.runs.find_entry(admission.run_id)
                     )
-                    obstacle = self._admission.reserve_capacity(admission, is_forced=is_repeated)
+                    obstacle = obstacles[index]
+                    if is_repeated or isinstance(obstacle, Overload):
+                        obstacle = self._admission.reserve_capacity(
+                            admission, is_forced=is_repeated
+                        )
                     if obstacle is None:
                         proposed[index] = admission
                     elif not isinstance(obstacle, Undecided):
@@ -263,10 +267,10 @@ class GatewayApi:
         return messages.ReceiptListing(recent, page)
 
     async def _unsubscribe_owner(self, _caller: Identity, call: messages.Unsubscribe) -> None:
-        self._subscription.owners.discard(call.owner)
+        self._feed.unsubscribe_owner(call.owner, self._subscription)
 
     async def _read_inbox(self, _caller: Identity, call: messages.ReadInbox) -> messages.Inbox:
-        self._subscription.owners.add(call.owner)
+        self._feed.subscribe_owner(call.owner, self._subscription)
         await self._pass_barrier()
         await self._exchange.wait_until_timed()
         # No later Feed may hold a run that is older than one in the reply.

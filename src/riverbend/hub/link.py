@@ -40,6 +40,8 @@ class ReplicaLink:
             messages.AnnounceProgress: [],
         }
         self.network_records = NetworkRecords()
+        # That of the last Feed.
+        self.stall_seconds = 0.0
         self._connection = connection
         connection.max_message_bytes = messages.MAX_MESSAGE_BYTES
         self._credentials = credentials
@@ -73,7 +75,7 @@ class ReplicaLink:
         return self._generation if self._generation_time < time else 0
 
     def _record_feed_time(self, feed: messages.Feed) -> None:
-        self._feed_time = feed.sent_at
+        self._feed_time, self.stall_seconds = feed.sent_at, feed.stall_seconds
 
     def send_call(self, call: Call[Any], caller: Identity | None = None) -> "asyncio.Future[bytes]":
         """Queue a call at once, for caller if one is given. Return the encoded reply's future."""

@@ -210,6 +210,7 @@ class Listings:
             "open_ids": msgspec.json.encode(list(open_counts)).decode(),
             "contributor": encode(caller.group),
         }
+        self._state.runs.save_rows()
         rows = self._query_known_decisions(_APPROVALS_QUERY, parameters)
         return [
             hub_calls.ApprovalRow(
@@ -262,6 +263,7 @@ class Listings:
         generations = self._state.generations
         if not (error := generations.find_absence_error(generations.list_lost_members())):
             return
+        self._state.runs.save_rows()
         for (record,) in self._state.store.execute(
             "SELECT record FROM runs JOIN closures ON run = sequence JOIN run_records"
             " USING (attempt) WHERE researcher = ? AND request = ?",
@@ -301,6 +303,7 @@ class Listings:
         """Answer FindOwnRuns."""
         holders = self._state.votes.get_votes(call.request_id or "") or None
         self._check_list([] if call.allows_omissions else holders)
+        self._state.runs.save_rows()
         before = self._find_own_run(researcher, call.before) if call.before else 2**62
         request_filter = "request = (SELECT sequence FROM requests WHERE id = :request_id)"
         rows = self._state.store.execute(
@@ -337,6 +340,7 @@ class Listings:
     def resolve_id(self, caller: Identity, call: hub_calls.ResolveId) -> str:
         """Answer ResolveId."""
         condition = "researcher = :name" if call.kind == "run" else _build_visibility_filter(caller)
+        self._state.runs.save_rows()
         rows = self._state.store.execute(
             f"SELECT id FROM {call.kind}s WHERE id >= :prefix AND id < :prefix || 'g'"
             f" AND {condition} LIMIT 2",

@@ -50,6 +50,7 @@ class MaintenanceApi:
         self._commit_command = commit_command
         self._run_count = archive_run_count
         self._busy_time = -math.inf
+        replica.is_in_burst = self._is_in_burst
 
     def register_calls(self, service: Service) -> None:
         """Let service answer the maintenance process."""
@@ -76,6 +77,7 @@ class MaintenanceApi:
             expected_ids={blob_id for blob_id, _, is_assigned in rows if is_assigned or is_voter},
             erasures=self._state.blobs.list_erasures(),
             is_archive_due=self._is_archive_due(),
+            is_in_burst=self._is_in_burst(),
         )
 
     async def _record_health(self, _caller: Identity, call: messages.ReportStoreHealth) -> None:
@@ -92,12 +94,14 @@ class MaintenanceApi:
         ):
             _logger.error("no machine has a blob", extra={"blob": f"{call.blob_id:016x}"})
 
-    def _is_archive_due(self) -> bool:
+    def _is_in_burst(self) -> bool:
         open_count, now = len(self._state.runs.running), asyncio.get_running_loop().time()
         if open_count >= _BUSY_RUN_COUNT:
             self._busy_time = now
-        is_busy = open_count and now < self._busy_time + _BURST_TAIL_SECONDS
-        run_count = self._run_count * (_MAX_DEFERRED_ARCHIVE_COUNT if is_busy else 1)
+        return bool(open_count) and now < self._busy_time + _BURST_TAIL_SECONDS
+
+    def _is_archive_due(self) -> bool:
+        run_count = self._run_count * (_MAX_DEFERRED_ARCHIVE_COUNT if self._is_in_burst() else 1)
         return self._replica.is_leader and (
             self._state.runs.count_archivable_runs(run_count) >= run_count
             or self._state.receipts.count_recent() >= run_count * _RECEIPTS_PER_RUN

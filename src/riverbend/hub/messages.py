@@ -144,6 +144,8 @@ class Feed(_NodeMessage):
     returned_run_ids: list[str] = []
     # Those of the runs of WatchPartials.
     accepted_partials: list[AcceptedPartial] = []
+    # How much longer than usual the hub's processes may pause, because of its backlog.
+    stall_seconds: float = 0.0
 
 
 class AnnounceProgress(_NodeMessage):
@@ -318,6 +320,7 @@ class BlobListing(msgspec.Struct, array_like=True):
     expected_ids: set[int]
     erasures: list[Extent]
     is_archive_due: bool
+    is_in_burst: bool = False
 
 
 class ListBlobs(Call[BlobListing], frozen=True):

@@ -31,6 +31,9 @@ _logger = logging.getLogger(__name__)
 PASS_INTERVAL_SECONDS = 1.0
 # An unreferenced blob may await its commit. Deleting it earlier is safe, but fails that commit.
 ORPHAN_PASS_COUNT = 3
+# A fence fails every chunk in flight, and so leaves further orphans. In a burst it waits this long.
+BURST_ORPHAN_PASS_COUNT = 30
+_INTERVAL_SECONDS_PER_ERASURE = 50e-6
 _RETRY_SECONDS = 0.1
 _CONCURRENT_FETCH_COUNT = 4
 # A pass that has repaired a blob then ends, so that the next gets a current listing.
@@ -76,7 +79,9 @@ class StoreMaintenance:
                 continue
             except OSError as error:
                 self._link.report_disk_failure(error)
-            await asyncio.sleep(PASS_INTERVAL_SECONDS)
+            # The replica lists every erasure in each pass, and an overload leaves many.
+            listing_seconds = len(self._erased_extents) * _INTERVAL_SECONDS_PER_ERASURE
+            await asyncio.sleep(PASS_INTERVAL_SECONDS + listing_seconds)
 
     async def _run_pass(self) -> None:
         stored_sizes = await asyncio.to_thread(self._list_stored_sizes)
@@ -150,7 +155,8 @@ class StoreMaintenance:
             if blob_id not in garbage_ids
             and (stored_size > (size := self._sizes.get(blob_id, 0)) or not size)
         }
-        if orphan_ids := {key[0] for key, count in counts.items() if count >= ORPHAN_PASS_COUNT}:
+        min_count = BURST_ORPHAN_PASS_COUNT if self._listing.is_in_burst else ORPHAN_PASS_COUNT
+        if orphan_ids := {key[0] for key, count in counts.items() if count >= min_count}:
             await self._link.call(messages.FenceStore())
             await self._load_listing()
             garbage_ids |= orphan_ids - self._sizes.keys()

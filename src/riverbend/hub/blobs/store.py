@@ -115,9 +115,9 @@ class PeerStore:
         self._silence_start_time = math.inf
         return reply
 
-    def is_unreachable(self) -> bool:
+    def is_unreachable(self, extra_seconds: float = 0.0) -> bool:
         """Return whether neither a call nor a probe has succeeded for _UNREACHABLE_SECONDS."""
-        silence_seconds = self._loop.time() - self._silence_start_time
+        silence_seconds = self._loop.time() - self._silence_start_time - extra_seconds
         return self.check_suspicion() and silence_seconds >= _UNREACHABLE_SECONDS
 
     def check_suspicion(self) -> bool:
@@ -257,10 +257,13 @@ class BlobStore:
             if name not in self.peers or not self.peers[name].check_suspicion()
         ]
 
-    def can_reach_quorum(self) -> bool:
+    def can_reach_quorum(self, extra_seconds: float = 0.0) -> bool:
         """Return False if a write would have to wait for an unreachable voter."""
-        voter_names = self.peers.keys() - self._map.learner_names
-        unreachable_count = sum(self.peers[name].is_unreachable() for name in sorted(voter_names))
+        unreachable_count = sum(
+            peer.is_unreachable(extra_seconds)
+            for name, peer in self.peers.items()
+            if name not in self._map.learner_names
+        )
         return 2 * unreachable_count < self._map.voter_count
 
     def create_builder(self, *, may_extend: bool = False) -> BlobBuilder:

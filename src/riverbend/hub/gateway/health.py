@@ -33,12 +33,13 @@ class HealthChecks:
 
     def can_serve(self, connection: Connection) -> bool:
         """Return False for a hospital or researcher while no quorum of blob stores is reachable."""
-        return connection.peer.role not in ("owner", "researcher") or self._store.can_reach_quorum()
+        needs_stores = connection.peer.role in ("owner", "researcher")
+        return not needs_stores or self._store.can_reach_quorum(self._link.stall_seconds)
 
     def handle_check(self, connection: Connection, send_reply: Callable[[], None]) -> None:
         """Call send_reply once the replica is known to reach a majority."""
-        is_fresh = self._loop.time() - self._progress_time < _MAX_PROGRESS_AGE_SECONDS
-        if is_fresh and self.can_serve(connection):
+        age_seconds = self._loop.time() - self._progress_time - self._link.stall_seconds
+        if age_seconds < _MAX_PROGRESS_AGE_SECONDS and self.can_serve(connection):
             send_reply()
             return
         self._replies[connection] = send_reply

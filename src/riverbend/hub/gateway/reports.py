@@ -22,6 +22,8 @@ from riverbend.hub.state.commands import (
     StartSession,
 )
 from riverbend.hub.state.run import Delivery
+from riverbend.privacy.charges import compute_window
+from riverbend.privacy.limits import Limits
 from riverbend.protocol import hub_calls
 from riverbend.protocol.closures import DELIVERED, PENDING
 from riverbend.protocol.documents import get_owner
@@ -50,15 +52,18 @@ def _pack_answer(answer: Answer, store_item: Callable[[bytes], Item]) -> LoggedA
     return encode(Delivery(store_item(answer.partial), *fields))
 
 
-def pack_report(owner: str, report: Report, store_item: Callable[[bytes], Item]) -> LoggedReport:
+def pack_report(
+    owner: str, report: Report, store_item: Callable[[bytes], Item], has_chunk: bool = False
+) -> LoggedReport:
     """Return what the replicas need of report. store_item returns the location of a content."""
     answers = [_pack_answer(answer, store_item) for answer in report.answers]
     receipt: Item | None = encode(report.receipt) if report.receipt else None
-    # The receipt of a decision or a policy is too small to be worth a blob.
+    # A small receipt is not worth a blob's sync, unless its batch waits for one anyway.
     if isinstance(receipt, bytes) and (
-        len(receipt) > _MAX_INLINE_BYTES or bytes in map(type, answers)
+        has_chunk or len(receipt) > _MAX_INLINE_BYTES or bytes in map(type, answers)
     ):
         receipt = store_item(receipt)
+    budgets = [item for item in report.budgets if get_owner(item.dataset) == owner]
     changes = (report.endorsements, report.vetoes, report.schemas, report.publication_ids)
     has_changes = any(changes) or report.is_complete
     return LoggedReport(
@@ -74,16 +79,20 @@ def pack_report(owner: str, report: Report, store_item: Callable[[bytes], Item])
         encode(receipt) if receipt else None,
         [answer.run_id for answer in report.answers],
         answers,
-        {item.dataset: encode(item) for item in report.budgets if get_owner(item.dataset) == owner},
+        {item.dataset: encode(item) for item in budgets},
         replace(report, receipt=None, answers=[], budgets=[], votes=[]) if has_changes else None,
         report.votes,
+        {item.dataset: Limits(item).plain_limit for item in budgets},
+        min(map(compute_window, budgets), default=0),
     )
 
 
-def pack_input(builder: BlobBuilder, value: GroupInput) -> LoggedReport | LoggedReturn:
+def pack_input(
+    builder: BlobBuilder, value: GroupInput, has_chunk: bool = False
+) -> LoggedReport | LoggedReturn:
     """Add the contents in value to builder, and return the rest with their locations."""
     if not isinstance(value, LoggedReturn):
-        return pack_report(*value, builder.add_item)
+        return pack_report(*value, builder.add_item, has_chunk)
     runs = []
     for returned in value.runs:
         partials = (
@@ -167,7 +176,8 @@ class ReportApi:
 
     async def _write_reports(self, batch: list[GroupInput]) -> list[_PendingCommit]:
         builder = self._store.create_builder(may_extend=True)
-        reports = [pack_input(builder, value) for value in batch]
+        has_chunk = any(_iterate_claimed_ids(batch))
+        reports = [pack_input(builder, value, has_chunk) for value in batch]
         blob = await self._store.write_chunk(builder) if builder.item_count else None
         record_step("stored", _iterate_claimed_ids(batch))
         group = ReportGroup(blob, reports, builder.item_count)

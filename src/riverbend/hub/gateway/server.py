@@ -39,6 +39,7 @@ from riverbend.protocol.documents import (
 )
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
+from riverbend.system.timers import Timer
 from riverbend.transport.identity import ROLES, Credentials, DocumentKind, Identity, check_signature
 from riverbend.transport.rpc import Connection
 
@@ -73,10 +74,11 @@ class Gateway:
         self._credentials = credentials
         self._loop = asyncio.get_running_loop()
         self._calls: dict[asyncio.Task[None], _OutstandingCall] = {}
-        link.handlers[messages.AnnounceProgress].append(self._send_progress_notices)
+        link.handlers[messages.AnnounceProgress].append(self._record_progress)
         link.handlers[messages.SetOutage].append(self._set_outage)
         link.handlers[messages.Feed].append(self._send_keepalives)
-        self._keepalive_time = 0.0
+        self._keepalive_time = self._progress_time = 0.0
+        self._stall_timer = Timer(self._send_progress_notices)
         self._outage_reason = ""
         self._health_checks = HealthChecks(link, store)
         requests = RequestCache(link)
@@ -185,8 +187,16 @@ class Gateway:
         for connection in filter(self._health_checks.can_serve, connections):
             connection.send_keepalive()
 
-    def _send_progress_notices(self, _message: messages.AnnounceProgress) -> None:
+    def _record_progress(self, _message: messages.AnnounceProgress) -> None:
+        self._progress_time = self._loop.time()
+        self._send_progress_notices()
+
+    def _send_progress_notices(self) -> None:
+        """In a backlog they continue while the replica pauses, for up to Feed.stall_seconds."""
         now = self._loop.time()
+        self._stall_timer.cancel()
+        if now + _NOTICE_INTERVAL_SECONDS < self._progress_time + self._link.stall_seconds:
+            self._stall_timer.schedule_after(_NOTICE_INTERVAL_SECONDS)
         connections: dict[Connection, None] = {}
         for call in self._calls.values():
             if call.notice_time <= now:

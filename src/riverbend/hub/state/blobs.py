@@ -1,5 +1,6 @@
 """The stores' incarnations, and the blobs that the state references."""
 
+import collections
 from collections.abc import Iterable, Mapping
 
 import msgspec
@@ -93,11 +94,10 @@ class BlobTable:
 
     def erase_items(self, items: Iterable[Item | None]) -> None:
         """Release each extent among items, and make the stores overwrite it."""
-        for item in items:
-            if isinstance(item, Extent):
-                query = "INSERT OR IGNORE INTO erasures VALUES (?, ?, ?)"
-                self._store.execute(query, msgspec.structs.astuple(item))
-                self.release_items([item])
+        if extents := [item for item in items if isinstance(item, Extent)]:
+            query = "INSERT OR IGNORE INTO erasures VALUES (?, ?, ?)"
+            self._store.execute_many(query, map(msgspec.structs.astuple, extents))
+            self.release_items(extents)
 
     def release_references(self, counts: Mapping[int, int]) -> None:
         """Subtract counts, which is keyed by blob id."""
@@ -112,9 +112,9 @@ class BlobTable:
 
     def release_items(self, items: Iterable[Item | None]) -> None:
         """Subtract the reference of each extent among items."""
-        for item in items:
-            if isinstance(item, Extent):
-                self.release_references({item.blob_id: 1})
+        self.release_references(
+            collections.Counter(item.blob_id for item in items if isinstance(item, Extent))
+        )
 
     def truncate_blob(self, blob_id: int, offset: int) -> bool:
         """Unregister a blob from offset on, and return whether it was longer."""

@@ -129,6 +129,10 @@ class LoggedReport(_Record, frozen=True, tag=1):
     # publications, or ends a sync.
     changes: Report | None
     votes: list[Vote] = []
+    # For each of budgets, its Limits.plain_limit. That spares every replica their decoding.
+    plain_limits: dict[str, int] = {}
+    # The smallest escrow window among budgets, or 0 if that is empty.
+    escrow_window: int = 0
 
     def list_items(self) -> list[Item | None]:
         """Return everything that may be in a blob."""

@@ -100,8 +100,9 @@ class HubState:
         self.on_ballot_end: Callable[[Ballot], None] = lambda _: None
         # The runs that each owner has answered since this process started. It decides nothing here.
         self.answer_counts: collections.Counter[str] = collections.Counter()
-        # The same holds for each owner's last Report.load.
+        # The same holds for each owner's last Report.load, and its last LoggedReport.escrow_window.
         self.owner_loads: dict[str, OwnerLoad] = collections.defaultdict(OwnerLoad)
+        self.escrow_windows: dict[str, int] = {}
         self.on_report: Callable[[str], None] = lambda _: None
 
     def open(self, database: apsw.Connection) -> None:
@@ -165,12 +166,12 @@ class HubState:
 
     def _save_changes(self) -> None:
         self.runs.save_changes()
-        self.receipts.save_changes()
         self.ballots.save_changes()
 
     def flush(self) -> None:
         """Write what is kept only in memory until a checkpoint."""
         self.runs.flush()
+        self.receipts.save_changes()
         self.owners.save_changes()
         self.prices.flush()
         self.ballots.flush()
@@ -474,7 +475,10 @@ class HubState:
             self._apply_ledger_changes(logged, record)
             record.report_number = logged.number
             self.owner_loads[owner] = logged.load
-            self.ballots.apply_votes(owner, logged.votes)
+            if logged.escrow_window:
+                self.escrow_windows[owner] = logged.escrow_window
+            if logged.votes:
+                self.ballots.apply_votes(owner, logged.votes)
             self.on_report(owner)
             has_new_version = logged.records_version > record.records_version
             if record.has_returned_records and has_new_version:
@@ -518,7 +522,7 @@ class HubState:
             if owner_record.copy_state != "confirmed":
                 self.votes.delete_records(owner, logged.first_position)
         self.owners.set_budgets(logged.budgets)
-        self.prices.forget_limits(logged.budgets)
+        self.prices.record_budgets(logged.plain_limits)
         if logged.last_loss or owner_record.loss_position or owner_record.loss_hash:
             self.owners.set_last_loss(owner, *(logged.last_loss or (0, b"")))
         if report:

@@ -46,7 +46,7 @@ class Account:
     def __init__(self) -> None:
         # The sum of the charges of all prices and ballots.
         self.total = 0
-        # None after each report. plain_limit is that of limits, or else -1.
+        # None after each report. plain_limit is that of the last budget, or else -1.
         self.limits: Limits | None = None
         self.plain_limit = -1
         # The charges of all prices, and the same with those of all ballots. Both are None until a
@@ -83,11 +83,11 @@ class PriceTable:
 
     # Budgets
 
-    def forget_limits(self, datasets: Iterable[str]) -> None:
-        """Note that the budgets of datasets have been reported."""
-        for dataset in datasets:
+    def record_budgets(self, plain_limits: dict[str, int]) -> None:
+        """Note that the budgets of some datasets have been reported."""
+        for dataset, plain_limit in plain_limits.items():
             account = self.accounts[dataset]
-            account.limits, account.plain_limit = None, -1
+            account.limits, account.plain_limit = None, plain_limit
             if account.ballot_ids:
                 self.changed_datasets.add(dataset)
 

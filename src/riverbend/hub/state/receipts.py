@@ -6,6 +6,8 @@ from riverbend.node.store import Store
 from riverbend.protocol.encoding import decode_union, encode
 
 _TABLE_NAMES = ("receipt_pages", "receipts")
+# So many rows may await save_changes, which every query calls.
+_MAX_UNSAVED_ROW_COUNT = 512
 
 
 class ReceiptTable:
@@ -17,8 +19,10 @@ class ReceiptTable:
         self._unsaved_rows: list[tuple[str, bytes]] = []
 
     def add_receipt(self, owner: str, encoded_item: bytes) -> None:
-        """Append the Item of an encoded, signed receipt. save_changes must end the command."""
+        """Append the Item of an encoded, signed receipt."""
         self._unsaved_rows.append((owner, encoded_item))
+        if len(self._unsaved_rows) >= _MAX_UNSAVED_ROW_COUNT:
+            self.save_changes()
 
     def save_changes(self) -> None:
         """Write the added receipts."""
@@ -38,6 +42,7 @@ class ReceiptTable:
     def _list_rows(
         self, table: str, owner: str, last_sequence: int, limit: int
     ) -> list[tuple[int, Item]]:
+        self.save_changes()
         rows = self._store.execute(
             f"SELECT sequence, item FROM {table} WHERE owner = ? AND sequence <= ?"
             " ORDER BY sequence DESC LIMIT ?",
@@ -49,15 +54,17 @@ class ReceiptTable:
         """Return an upper bound on the number of unarchived receipts."""
         query = "SELECT (SELECT MAX(sequence) FROM receipts) - (SELECT MIN(sequence) FROM receipts)"
         (difference,) = self._store.execute(query).fetchone()
-        return 0 if difference is None else int(difference) + 1
+        return len(self._unsaved_rows) + (0 if difference is None else int(difference) + 1)
 
     def list_oldest(self, limit: int) -> list[tuple[int, str, Item]]:
         """Return the (sequence, owner, receipt) of up to limit unarchived receipts."""
+        self.save_changes()
         rows = self._store.execute("SELECT * FROM receipts ORDER BY sequence LIMIT ?", (limit,))
         return [(sequence, owner, decode_union(item, Item)) for sequence, owner, item in rows]
 
     def archive_receipts(self, last_sequence: int, pages: list[tuple[str, int, Extent]]) -> None:
         """Replace the receipts through last_sequence by pages."""
+        self.save_changes()
         self._store.execute("DELETE FROM receipts WHERE sequence <= ?", (last_sequence,))
         self._store.execute_many(
             "INSERT OR REPLACE INTO receipt_pages VALUES (?, ?, ?)",
@@ -66,6 +73,7 @@ class ReceiptTable:
 
     def truncate_receipts(self, blob_id: int, offset: int, end_offset: int) -> list[str]:
         """Delete each owner's receipts from its first in a lost range, and return the owners."""
+        self.save_changes()
         owners: set[str] = set()
         for table in _TABLE_NAMES:
             query = f"SELECT owner, sequence, item FROM {table} ORDER BY sequence"

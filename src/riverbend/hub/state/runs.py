@@ -1,6 +1,7 @@
 """The storage of runs. verdicts.py decides which answers are recorded."""
 
 import collections
+import itertools
 from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
@@ -19,7 +20,11 @@ _RecordedAnswer = tuple[int, int, str, bytes]
 # Most runs are final before the next checkpoint, so flush alone writes the unfinished ones among
 # this many latest attempts. Each command writes its changes to older ones. That bounds the time of
 # a checkpoint, and leaves the tables independent of when each replica has flushed.
-DEFERRED_RUN_COUNT = 8192
+DEFERRED_RUN_COUNT = 2**15
+# The rows of so many runs may await flush or a query, which keeps SQLite out of a short burst. Past
+# that, the oldest are written in groups of the second size. Both times are local to each replica.
+MAX_UNSAVED_RUN_COUNT, _SAVED_GROUP_SIZE = 2048, 128
+_ARCHIVABLE_QUERY = "SELECT attempt FROM closures WHERE is_archivable ORDER BY attempt LIMIT ?"
 
 
 class FinalAttempt(msgspec.Struct, array_like=True, gc=False):
@@ -65,8 +70,10 @@ class RunTable:
         self.ids_with_closure: set[str] = set()
         # All unfinished runs share one copy of each owner's name.
         self._names: dict[str, str] = {}
-        # What this command has yet to write. The first are rows of the table runs.
-        self._new_rows: list[tuple[int, str, str, int, bytes]] = []
+        # What awaits save_rows, by run id: rows of the table runs, and newly signed attempts.
+        self._new_rows: dict[str, tuple[int, str, str, int, bytes]] = {}
+        self._signed_runs: dict[str, Run] = {}
+        # What this command has yet to write.
         self._unsaved_runs: dict[int, Run] = {}
         self._unsaved_answers: list[_RecordedAnswer] = []
         # The changed attempts that await flush. Each has a sequence above _saved_sequence.
@@ -116,14 +123,14 @@ class RunTable:
             for owner in run.list_owners(PENDING):
                 del self.inboxes[owner][run.id]
 
-    def list_stored_ids(self, run_ids: Iterable[str]) -> set[str]:
-        """Return those of run_ids that name a run, without the ones that this command has added."""
-        query = "SELECT id FROM runs WHERE id = ?"
-        return {run_id for (run_id,) in self._store.execute_many(query, zip(run_ids))}
+    def list_stored_ids(self, run_ids: list[str]) -> set[str]:
+        """Return those of run_ids that name a run."""
+        rows = self._store.execute_many("SELECT id FROM runs WHERE id = ?", zip(run_ids))
+        return {run_id for (run_id,) in rows}.union(filter(self._new_rows.__contains__, run_ids))
 
     def find_entry(self, run_id: str) -> RunEntry | None:
         """Return the entry of a run in any state."""
-        self._save_new_rows()
+        self.save_rows([run_id])
         rows = self._store.execute(
             "SELECT researcher, fingerprint, attempt, generation, contributors, record, blob_id,"
             " offset, length FROM runs LEFT JOIN closures ON run = sequence"
@@ -144,13 +151,16 @@ class RunTable:
     def add_run(self, run: Run, request_sequence: int, fingerprint: bytes) -> None:
         """Store the first attempt at a run whose id is new."""
         self.add_attempt(run)
-        self._new_rows.append((run.sequence, run.id, run.researcher, request_sequence, fingerprint))
+        self._new_rows[run.id] = run.sequence, run.id, run.researcher, request_sequence, fingerprint
 
-    def _save_new_rows(self) -> None:
-        if self._new_rows:
-            query = "INSERT INTO runs VALUES (?1, ?2, ?3, ?4, ?5, ?1)"
-            self._store.execute_many(query, self._new_rows)
-            self._new_rows.clear()
+    def save_rows(self, run_ids: list[str] | None = None) -> None:
+        """Prepare a query of runs, closures or run_records: about run_ids, by default about all."""
+        run_ids = [*self._new_rows, *self._signed_runs] if run_ids is None else run_ids
+        if rows := [row for key in run_ids if (row := self._new_rows.pop(key, None))]:
+            self._store.execute_many("INSERT INTO runs VALUES (?1, ?2, ?3, ?4, ?5, ?1)", rows)
+        if runs := [run for key in run_ids if (run := self._signed_runs.pop(key, None))]:
+            self._save_records(runs)
+            self._save_closures(runs)
 
     def add_attempt(self, run: Run) -> None:
         """Give run the next sequence, and store it."""
@@ -161,6 +171,7 @@ class RunTable:
 
     def show_attempt(self, run: Run, fingerprint: bytes | None = None) -> None:
         """Make run the attempt that reads of its id show. fingerprint is given if it may differ."""
+        self.save_rows([run.id])
         query = (
             "UPDATE runs SET shown_attempt = ?, fingerprint = coalesce(?, fingerprint) WHERE id = ?"
         )
@@ -181,6 +192,8 @@ class RunTable:
             self.show_attempt(run)
         else:
             self._enter_phase(run)
+        if event is Event.SIGN:
+            self._signed_runs[run.id] = self._unsaved_runs.pop(run.sequence)
 
     def _enter_phase(self, run: Run) -> None:
         assert run.phase not in (Phase.CLOSED, Phase.FINAL) or PENDING not in run.answers
@@ -223,8 +236,10 @@ class RunTable:
             self.mark_changed(run)
 
     def save_changes(self) -> None:
-        """Write the new runs' ids, the final attempts, and the changes that are not deferred."""
-        self._save_new_rows()
+        """Write the changes that are not deferred."""
+        for unsaved in (self._signed_runs, self._new_rows):
+            if (excess_count := len(unsaved) - MAX_UNSAVED_RUN_COUNT) > 0:
+                self.save_rows(list(itertools.islice(unsaved, excess_count + _SAVED_GROUP_SIZE)))
         runs, saved_sequence = self._unsaved_runs, self.last_sequence - DEFERRED_RUN_COUNT
         if answers := [item for item in self._unsaved_answers if item[0] not in runs]:
             self._store.execute("INSERT INTO answer_batches VALUES (NULL, ?)", (encode(answers),))
@@ -234,12 +249,14 @@ class RunTable:
                 runs[sequence] = run
         self._saved_sequence = saved_sequence
         if runs:
+            self.save_rows([run.id for run in runs.values()])
             self._save_records(runs.values())
             self._save_closures([run for run in runs.values() if run.phase == Phase.FINAL])
             runs.clear()
 
     def flush(self) -> None:
-        """Write the deferred attempts."""
+        """Write everything that is deferred."""
+        self.save_rows()
         self._save_records(self._deferred_runs.values())
         self._deferred_runs.clear()
 
@@ -261,23 +278,20 @@ class RunTable:
         )
 
     def count_archivable_runs(self, limit: int) -> int:
-        """Return the number of runs that iterate_archivable_runs yields."""
-        return len(self._list_archivable_sequences(limit))
-
-    def _list_archivable_sequences(self, limit: int) -> list[int]:
-        rows = self._store.execute(
-            "SELECT attempt FROM closures WHERE is_archivable ORDER BY attempt LIMIT ?", (limit,)
-        )
-        return [sequence for (sequence,) in rows]
+        """Return about the number of runs that iterate_archivable_runs yields."""
+        query = f"SELECT count(*) FROM ({_ARCHIVABLE_QUERY})"
+        return int(self._store.fetch_value(query, limit)) + len(self._signed_runs)
 
     def iterate_archivable_runs(self, limit: int) -> Iterator[Run]:
         """Yield up to limit final runs that have all partials and no archive, oldest first."""
-        for sequence in self._list_archivable_sequences(limit):
+        self.save_rows()
+        for (sequence,) in self._store.execute(_ARCHIVABLE_QUERY, (limit,)).fetchall():
             query = "SELECT record FROM run_records WHERE attempt = ?"
             yield decode(self._store.fetch_value(query, sequence), Run)
 
     def archive_runs(self, runs: list[ArchivedRun]) -> None:
         """Replace the records of final runs by their locations."""
+        self.save_rows()
         self._store.execute_many(
             "UPDATE closures SET is_archivable = 0, blob_id = ?, offset = ?, length = ?"
             " WHERE attempt = ?",

@@ -259,6 +259,7 @@ class ResultRecovery:
     def lose_blob(self, blob_id: int, offset: int, end_offset: int) -> None:
         """Ask the hospitals for the partials in a range of a blob, which no machine has."""
         self._runs.compact_answers()
+        self._runs.save_rows()
         rows = self._store.execute("SELECT record FROM run_records JOIN closures USING (attempt)")
         for run in [*self._runs.unfinished.values(), *(decode(record, Run) for (record,) in rows)]:
             for owner, item in zip(run.owners, run.partials, strict=True):
