@@ -30,6 +30,9 @@ def test_a_reused_result_keeps_its_data_date_until_an_exclusion(clinic, tmp_path
         with pytest.raises(InvalidRequestError, match="reuse_days"):
             submit_study(cluster, reuse_days=reuse_days, **fields)
     request = approve_study(cluster, submit_study(cluster, reuse_days=7, **fields))
+    shared = submit_study(cluster, reuse_days=2, shared=True, **fields)
+    assert request.document.draft.get_terms() == {"reuse_days": 7}
+    assert shared.document.draft.get_terms() == {"shared": True, "reuse_days": 2}
     assert describe_run() == (6, 1, 30)
     import_day(2)
     assert describe_run() == (6, 1, 0)

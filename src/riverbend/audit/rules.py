@@ -82,7 +82,7 @@ def read_limits(request: RequestDocument) -> RunLimits:
         hashlib.sha256(encode((draft.statistic, request.release))).digest()
         if draft.shared
         else b"",
-        draft.reuse_days or 0,
+        draft.reuse_days,
     )
 
 

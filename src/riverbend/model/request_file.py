@@ -90,7 +90,7 @@ _REQUIRED_KEYS = (
 )
 _FLAG_KEYS = ("shared", "paced", "catalog")
 _LABEL_KEYS = ("study", "ethics_reference")
-# Each is the name of a field of RequestDraft that is unset unless the file has the key.
+# Each is the name of an attribute of RequestDraft that is false unless the file has the key.
 TERM_KEYS = (*_FLAG_KEYS, *_LABEL_KEYS, "expires_on", "reuse_days")
 MAX_REUSE_DAYS = 366
 _SECTIONS = ("parameters", "bounds", "keys", "weights")
@@ -114,6 +114,16 @@ RequestSource = str | os.PathLike[str] | Mapping[str, object]
 FileExpander = Callable[[Mapping[str, object], Path], Mapping[str, object]]
 
 
+class ReuseTerms(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The keys shared and reuse_days of a request with the latter. Its truth value is shared's."""
+
+    is_shared: bool
+    reuse_days: int
+
+    def __bool__(self) -> bool:
+        return self.is_shared
+
+
 class RequestDraft(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """A request before it has an author and a resolved schema."""
 
@@ -131,15 +141,19 @@ class RequestDraft(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     # they existed. UNSET is false, and no field is ever False or empty.
     # The file has collaborators = "all". max_runs then counts per researcher.
     all_researchers: bool | UnsetType = UNSET
-    shared: bool | UnsetType = UNSET
+    shared: bool | ReuseTerms | UnsetType = UNSET
     paced: bool | UnsetType = UNSET
     catalog: bool | UnsetType = UNSET
     study: str | UnsetType = UNSET
     ethics_reference: str | UnsetType = UNSET
     # The last day, in UTC, on which a hospital debits a run.
     expires_on: datetime.date | UnsetType = UNSET
-    # For this many UTC days, including its own, a released value is reused after an import too.
-    reuse_days: int | UnsetType = UNSET
+    # A 16th field would give every request another MessagePack header, and so another id.
+
+    @property
+    def reuse_days(self) -> int:
+        """For this many UTC days, including its own, a value is reused after an import too."""
+        return self.shared.reuse_days if isinstance(self.shared, ReuseTerms) else 0
 
     @property
     def reuses_by_default(self) -> bool:
@@ -148,7 +162,8 @@ class RequestDraft(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
 
     def get_terms(self) -> dict[str, Scalar]:
         """Return the values of those TERM_KEYS that are set."""
-        return {key: value for key in TERM_KEYS if (value := getattr(self, key))}
+        terms = {key: getattr(self, key) for key in TERM_KEYS} | {"shared": bool(self.shared)}
+        return {key: value for key, value in terms.items() if value}
 
 
 def load_request_draft(
@@ -188,7 +203,7 @@ def validate_draft(draft: RequestDraft) -> None:
         raise InvalidRequestError(
             "a catalog cannot be shared, since it would publish the values of other requests"
         )
-    if draft.reuse_days is not UNSET:
+    if isinstance(draft.shared, ReuseTerms):
         check_count(draft.reuse_days, "reuse_days", MAX_REUSE_DAYS)
         if draft.catalog or draft.statistic.model:
             raise InvalidRequestError("a catalog or a model cannot have reuse_days")
@@ -447,14 +462,16 @@ def _parse_collaborators(value: object) -> tuple[str, ...] | None:
     )
 
 
-def _parse_terms(table: Mapping[str, object]) -> dict[str, Scalar]:
-    """Return the values of TERM_KEYS, without those that are false or empty."""
-    terms: dict[str, Scalar] = {key: _parse_prose(table.get(key, ""), key) for key in _LABEL_KEYS}
+def _parse_terms(table: Mapping[str, object]) -> dict[str, Any]:
+    """Return the fields for TERM_KEYS, without those that are false or empty."""
+    terms: dict[str, Any] = {key: _parse_prose(table.get(key, ""), key) for key in _LABEL_KEYS}
     terms |= {key: parse_boolean(table.get(key, False), key) for key in _FLAG_KEYS}
     if "expires_on" in table:
         terms["expires_on"] = parse_scalar("date", table["expires_on"], "expires_on")
-    terms["reuse_days"] = parse_integer(table.get("reuse_days", 0), "reuse_days")
-    return {key: value for key, value in terms.items() if value}
+    fields = {key: value for key, value in terms.items() if value}
+    if reuse_days := parse_integer(table.get("reuse_days", 0), "reuse_days"):
+        fields["shared"] = ReuseTerms(terms["shared"], reuse_days)
+    return fields
 
 
 def parse_table(value: object, name: str) -> dict[str, object]:

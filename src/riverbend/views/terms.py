@@ -25,7 +25,7 @@ def describe_terms(draft: RequestDraft) -> list[str]:
             "researcher can tell that the question was asked before."
         ),
         "reuse_days": (
-            f"Reuse: for {format_count(draft.reuse_days or 0, 'day')}, an equal run may get the "
+            f"Reuse: for {format_count(draft.reuse_days, 'day')}, an equal run may get the "
             "noised values that a hospital has released, at no further charge, also after an "
             "import. An exclusion of patients ends that."
         ),

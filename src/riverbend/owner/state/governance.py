@@ -65,7 +65,7 @@ def _read_terms(request: RequestDocument) -> dict[str, object]:
         "is_shared": bool(draft.shared),
         "is_gaussian": request.release.is_gaussian,
         "code_digest": hashlib.sha256(encode((draft.statistic, request.release))).digest(),
-        "reuse_days": draft.reuse_days or 0,
+        "reuse_days": draft.reuse_days,
     }
 
 
