@@ -41,7 +41,7 @@ def run_passes():
             timed = executor.submit(run_pass, "timed", core_count // 8)
             exit_codes = {run_pass("computing", core_count * 7 // 8, is_idle=True)}
             exit_codes |= {run_pass("processes", core_count * 5 // 8), timed.result()}
-    return exit_codes | {run_pass("serial", 0)}
+    return exit_codes
 
 
 if __name__ == "__main__":

@@ -31,7 +31,7 @@ COMPUTING_DIRECTORIES = (
     "query",
     "simulation",
 )
-MARK_NAMES = ("serial", "timed")
+MARK_NAMES = ("timed",)
 
 
 @functools.cache
@@ -93,7 +93,6 @@ def pytest_addoption(parser):
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "timed: has a tight limit on elapsed time")
-    config.addinivalue_line("markers", "serial: measures CPU time, which any neighbour changes")
     if config.getoption("record_durations") and not hasattr(config, "workerinput"):
         config.pluginmanager.register(DurationRecorder())
 

@@ -62,8 +62,6 @@ def test_snapshot_with_recomputed_hashes_and_no_change_is_accepted(tmp_path):
         ({"array_name": "day", "values": [150_000]}, "day .* order or uniqueness"),
         ({"array_name": "starts", "values": [1, *bytes(6), 128]}, "bits past its end"),
         ({"array_name": "starts", "values": [1, *bytes(7), 1]}, "bits past its end"),
-        ({"array_name": "code/rows", "values": [1, 0]}, "partitions of code"),
-        ({"array_name": "code", "values": [7]}, "partitions of code"),
     ],
     ids=str,
 )

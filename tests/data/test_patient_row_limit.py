@@ -77,7 +77,10 @@ def test_the_limit_changes_neither_release_nor_aggregations(sql):
     expected = compile_statistic(make_statistic(sql), UNLIMITED_SCHEMA)
     for limit in (2, 16_384):
         plan = compile_statistic(make_statistic(sql), replace(SCHEMA, patient_row_limit=limit))
-        assert (plan.release, plan.aggregations) == (expected.release, expected.aggregations)
+        assert plan.release == expected.release
+        for first, second in zip(plan.aggregations, expected.aggregations, strict=True):
+            # These only shorten the padding.
+            assert replace(first, max_pair_counts=second.max_pair_counts) == second
 
 
 @pytest.mark.parametrize("schema_name", ["visits", "omop", "synthea"])

@@ -112,21 +112,6 @@ def test_tables_share_patients_seeds_and_identifier_ranks(tmp_path, schema, segm
     assert len(seeds) == snapshot.patient_count
 
 
-def test_integer_index_has_a_partition_for_each_value(tmp_path, schema):
-    drug = open_snapshot(tmp_path / write_tables(draw_tables(), schema, tmp_path)).get_table("drug")
-    (projection,), (segment,), (batch,) = (
-        drug.manifest.projections,
-        drug.segments,
-        drug.read_batches(),
-    )
-    assert projection.partitions == tuple((value + 1, value + 2) for value in CONCEPT_IDS)
-    values = batch["concept_id"].to_pylist()
-    expected_rows = [
-        row for value in CONCEPT_IDS for row, other in enumerate(values) if other == value
-    ]
-    assert segment.read_array("concept_id/rows").tolist() == expected_rows
-
-
 def test_worker_processes_give_the_same_snapshot_and_refusal(tmp_path, schema, monkeypatch):
     tables = draw_tables()
     expected_id = write_tables(tables, schema, tmp_path, segment_row_count=1_000)

@@ -13,7 +13,6 @@ from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.writer import create_staging_directory, write_snapshot
 from riverbend.system.errors import InvalidRequestError
 from tests.data.samples import SCHEMA, generate_table, list_histories, read_snapshot, write_schema
-from tests.engine.earlier_forms import write_earlier_forms
 
 TABLE = generate_table(6_000)
 
@@ -45,7 +44,6 @@ def test_derived_arrays_agree_with_the_rows(tmp_path):
     snapshot = open_snapshot(tmp_path / write_snapshot(TABLE.to_batches(), SCHEMA, tmp_path))
     snapshot.verify()
     (segment,), (batch,) = snapshot.segments, snapshot.read_batches()
-    patients = batch["patient_id"].to_numpy()
     starts = batch["_ordinal"].to_numpy() == 0
     assert (segment.read_array("starts") == starts).all()
     assert list(segment.read_array("ranks")) == [starts[:n].sum() for n in range(0, 6_000, 64)]
@@ -53,20 +51,6 @@ def test_derived_arrays_agree_with_the_rows(tmp_path):
     expected_months = [(d.year - 1970) * 12 + d.month - 1 for d in batch["admit_date"].to_pylist()]
     assert list(segment.read_codes(month) + month.minimum) == expected_months
     assert snapshot.columns["visit_id"].is_increasing
-    assert len(snapshot.manifest.projections) == len(SCHEMA.indexes)
-    for projection in snapshot.manifest.projections:
-        prefix, codes = projection.column, segment.read_codes(snapshot.columns[projection.column])
-        groups = [np.flatnonzero((codes >= a) & (codes < b)) for a, b in projection.partitions]
-        rows = np.concatenate(groups)
-        assert list(segment.read_array(f"{prefix}/rows")) == list(rows)
-        assert list(np.diff(segment.read_array(f"{prefix}/offsets"))) == list(map(len, groups))
-        expected_starts = np.concatenate([np.diff(patients[g], prepend=-1) != 0 for g in groups])
-        assert (segment.read_array(f"{prefix}/starts") == expected_starts).all()
-        for column in map(snapshot.columns.get, projection.columns):
-            suffixes = [f"#{bit}" for bit in range(column.plane_count)] or [""]
-            for suffix in suffixes + ["#valid"] * column.has_validity:
-                copied_codes = segment.read_array(f"{prefix}/{column.name}{suffix}")
-                assert (copied_codes == segment.read_array(column.name + suffix)[rows]).all()
 
 
 def test_removing_a_patient_changes_no_other_patients_order_or_seed(tmp_path):
@@ -180,23 +164,3 @@ def test_writing_again_repairs_the_snapshot_and_removes_only_abandoned_staging(t
         write_snapshot(TABLE.to_batches(), SCHEMA, tmp_path)
         assert set(tmp_path.iterdir()) == {directory, active_directory}
     open_snapshot(directory).verify()
-
-
-def test_patients_of_one_size_and_cohort_are_adjacent(tmp_path):
-    patient_count, template = 600, TABLE.slice(0, 1).to_pylist()[0]
-    rows = [
-        template | {"patient_id": patient, "visit_id": 2 * patient + visit, "diagnosis_code": code}
-        for patient in range(patient_count)
-        for visit, code in enumerate(2 * [("E11.9", "I10", "J45.20")[patient % 3]])
-    ]
-    batches = pa.Table.from_pylist(rows, TABLE.schema).to_batches()
-    snapshot = open_snapshot(tmp_path / write_snapshot(batches, SCHEMA, tmp_path))
-    codes = snapshot.segments[0].read_codes(snapshot.columns["diagnosis_code"])
-    assert np.count_nonzero(np.diff(codes)) == 2
-
-
-@write_earlier_forms()
-def test_trees_do_not_depend_on_the_size_of_chunks(tmp_path, monkeypatch):
-    expected_id = write_snapshot(TABLE.to_batches(), SCHEMA, tmp_path)
-    monkeypatch.setattr("riverbend.storage.trees._CHUNK_ROW_COUNT", 333)
-    assert write_snapshot(TABLE.to_batches(), SCHEMA, tmp_path) == expected_id

@@ -6,16 +6,13 @@ from unittest import mock
 import numpy as np
 
 from riverbend.storage import layout, segment
-from riverbend.storage.column_arrays import build_column_arrays
+from riverbend.storage.column_arrays import build_column_arrays, compute_ranks
 from riverbend.storage.format import (
-    LEAVES_SUFFIX,
-    MONTH_SUFFIX,
     NARROW_SUFFIXES,
     OUTLIER_SUFFIXES,
     SPARSE_SUFFIXES,
     VALIDITY_SUFFIX,
 )
-from riverbend.storage.trees import build_tree, compute_ranks, find_coarse_leaves
 
 
 def build_earlier_arrays(column, codes):
@@ -40,26 +37,11 @@ def build_earlier_arrays(column, codes):
     return arrays | {"": codes}
 
 
-def build_column_with_tree(builder, name, build_column=segment._TableBuilder._build_column):
-    """Return a column's arrays by name, with a wavelet tree for a number of up to 16 bits."""
-    arrays, codes = build_column(builder, name), builder.codes[name]
-    if name.endswith(MONTH_SUFFIX) or not len(codes) or codes.itemsize > 2:
-        return arrays
-    is_text = builder._layout.schema.get_column(name).type in ("text", "identifier")
-    if is_text or builder._layout.columns[name].plane_count:
-        return arrays
-    tree = build_tree(codes)
-    if (months := builder.codes.get(name + MONTH_SUFFIX)) is not None:
-        tree[MONTH_SUFFIX + LEAVES_SUFFIX] = find_coarse_leaves(codes, months)
-    return arrays | {name + suffix: values for suffix, values in tree.items()}
-
-
 @contextlib.contextmanager
 def write_earlier_forms():
-    """Make write_snapshot write earlier arrays and trees, and no unused text in a dictionary."""
+    """Make write_snapshot write earlier arrays, and no unused text in a dictionary."""
     with (
         mock.patch.object(segment, "build_column_arrays", build_earlier_arrays),
-        mock.patch.object(segment._TableBuilder, "_build_column", build_column_with_tree),
         mock.patch.object(layout, "_MIN_DICTIONARY_SIZE", 0),
     ):
         yield

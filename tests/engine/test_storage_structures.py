@@ -38,21 +38,8 @@ def test_narrow_array_with_outliers_is_read_like_a_plain_one(usual_cost, tmp_pat
 @pytest.mark.parametrize(
     "name",
     [
-        "admit_date#tree",
-        "admit_date#tree_ranks",
-        "admit_date#nodes",
-        "admit_date#leaves",
         "admit_date.month",
-        "admit_date.month#leaves",
-        "systolic_bp#base",
-        "systolic_bp#differences",
         "length_of_stay#present",
-        "length_of_stay#ranks",
-        "diagnosis_code/hba1c#ranks",
-        "diagnosis_code/hba1c#values",
-        "diagnosis_code/starts",
-        "visit_type/starts",
-        "visit_type/patients#0",
     ],
 )
 def test_inconsistent_array_is_found_without_its_hash(name, tmp_path, earlier_forms):

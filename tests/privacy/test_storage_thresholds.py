@@ -90,7 +90,6 @@ def test_one_outlier_changes_the_length_of_no_array(tmp_path, is_nullable):
     assert all(array.length == second[name].length for name, array in first.items())
 
 
-@mark_uncovered("only the largest partitions have a bitmap of patients")
 @pytest.mark.parametrize(
     "values",
     [[*range(32)] * 40 + [*range(32), 32] + [32] * 40, [0] * 1230 + [32] * 19],

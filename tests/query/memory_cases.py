@@ -9,6 +9,7 @@ import sys
 from pathlib import Path
 
 from riverbend.engine import executor
+from riverbend.engine.compiled import program
 from riverbend.engine.reference import executor as reference
 from riverbend.model.schema import MAX_TEXT_BYTES
 from riverbend.query import limits
@@ -21,6 +22,7 @@ LIMIT_NAMES = (
     (limits, "MAX_PATIENT_BYTES"),
     (limits, "MAX_SCRATCH_BYTES"),
     (reference, "MAX_PATIENT_BYTES"),
+    (program, "MAX_PATIENT_BYTES"),
 )
 
 
@@ -129,15 +131,21 @@ def read_status_bytes(name):
 
 
 def measure_case(case, executor_name, snapshot_path, divisor):
-    """Return the components of a case, and the growth of resident memory at its peak."""
+    """Return the components of a case, and the growth of resident memory at its peak.
+
+    Return None for the compiled form of a plan that has none.
+    """
     divide_limits(int(divisor))
     module = {"native": executor, "reference": reference}[executor_name]
     plan, snapshot = compile_sql(CASES[case]), open_snapshot(snapshot_path)
     # This loads DuckDB and PyArrow, whose size is not the statistic's.
     reference.prepare_statistic(compile_sql("SELECT COUNT(*) FROM visits"), snapshot).execute({})
+    statistic = module.prepare_statistic(plan, snapshot)
+    if module is executor and isinstance(statistic, reference.ReferenceStatistic):
+        return None
     Path("/proc/self/clear_refs").write_text("5")
     initial_bytes = read_status_bytes("VmRSS")
-    values = module.prepare_statistic(plan, snapshot).execute({}).tolist()
+    values = statistic.execute({}).tolist()
     return {"values": values, "peak_bytes": read_status_bytes("VmHWM") - initial_bytes}
 
 

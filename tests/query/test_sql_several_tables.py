@@ -8,7 +8,6 @@ import pytest
 from benchmarks.duckdb_cache import create_cache_file
 from riverbend.aggregator.combine import combine_partials
 from riverbend.aggregator.cutoffs import combine_cutoff_counts
-from riverbend.engine import executor
 from riverbend.engine.reference import executor as reference
 from riverbend.model.expressions import TEXT, Column, Constant
 from riverbend.privacy.sensitivity import compute_sensitivity
@@ -17,7 +16,11 @@ from riverbend.query.analysis.text_lengths import TextLengthCheck
 from riverbend.query.analysis.warnings import list_warnings
 from riverbend.query.compiler import compile_statistic
 from riverbend.system.errors import InvalidRequestError
-from tests.engine.test_engine_differential import assert_same_batch_values, assert_same_values
+from tests.engine.test_engine_differential import (
+    assert_same_batch_values,
+    assert_same_values,
+    prepare_quickly,
+)
 from tests.query import clinic
 from tests.query.generator import generate_case
 from tests.query.harness import (
@@ -45,14 +48,11 @@ def generate_cases(first_seed, is_portable=False):
         yield plan, parameters, f"seed {seed}: {parameters}\n{statistic.sql}"
 
 
-def test_both_executors_agree(first_seed, tmp_path, monkeypatch):
+def test_both_executors_agree(first_seed, tmp_path):
     shape = first_seed // SEEDS_PER_DATASET % 6
     tables = clinic.generate_tables(first_seed, 300 if shape == 5 else 30)
     if shape < len(tables):
         tables[sorted(tables)[shape]] = []
-    if shape % 2:
-        monkeypatch.setattr(executor, "FIRST_BLOCK_ROW_COUNT", 20)
-        monkeypatch.setattr(executor, "TARGET_BLOCK_BYTES", 30_000)
     snapshot = clinic.write_tables(tables, tmp_path, segment_row_count=300 * (1 + shape))
     for plan, parameters, context in generate_cases(first_seed):
         assert_same_values(plan, snapshot, parameters, context)
@@ -92,8 +92,8 @@ def test_each_patient_alone_adds_up_and_stays_within_the_sensitivity(first_seed,
     ]
     tight_count = 0
     for plan, parameters, context in generate_cases(first_seed):
-        values = [executor.prepare_statistic(plan, s).execute(parameters) for s in single_snapshots]
-        expected = executor.prepare_statistic(plan, snapshot).execute(parameters)
+        values = [prepare_quickly(plan, s).execute(parameters) for s in single_snapshots]
+        expected = prepare_quickly(plan, snapshot).execute(parameters)
         np.testing.assert_array_equal(sum(values), expected, context)
         for contribution in values:
             for component, distance in measure_changes(plan.release, contribution, 0 * expected):

@@ -168,7 +168,7 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
         tuple(statistic.parameters.items()),
         estimate_duckdb_seconds(*inputs, aggregations),
         duckdb_bytes,
-        max(duckdb_bytes, limits.MAX_PATIENT_BYTES // 2) if is_wide else patient_bytes,
+        memory.bound_wide_tables() if is_wide else patient_bytes,
         estimate_text_call_seconds(*inputs, aggregations),
     )
     if not schema.compares_identifiers:

@@ -1,7 +1,7 @@
 """The stored form of a snapshot: `manifest.json` and one file of arrays per segment.
 
-A segment holds whole patients in ascending order of their row count (clustering.py breaks
-the ties), and all row and patient numbers are local to it. A patient's rows are adjacent, in
+A segment holds whole patients in ascending order of their row count, and all row and
+patient numbers are local to it. A patient's rows are adjacent, in
 `_ordinal` order: by the schema's order_column (NULL last), then by the other identifiers (first
 those that belong to a patient), then by the remaining columns.
 Every value is stored as an order-preserving code.
@@ -35,9 +35,8 @@ Those releases also stored it at half of its width, if the range of nearly all i
     NAME#outlier_indexes  32 bits, ascending: the rows whose code is outside that range
     NAME#outlier_codes    16 to 64 bits: their codes. Before version 4, there are no outliers.
 
-An earlier column can also have a wavelet tree, whose arrays storage/trees.py lists.
-
-A projection copies rows, ordered by (partition, row number). For the projection on column P:
+Releases up to 0.4 also stored wavelet trees (TREE_SUFFIXES), and releases up to 0.5 a projection
+for each index. Nothing reads either. The projection on column P has these arrays:
 
     P/offsets     32 bits, per partition and one more: the partition's first entry
     P/rows        32 bits, per entry: its row number
@@ -80,7 +79,6 @@ SPARSE_SUFFIXES = ("#present", "#ranks", "#values")
 NARROW_SUFFIXES = ("#base", "#differences")
 OUTLIER_SUFFIXES = ("#outlier_indexes", "#outlier_codes")
 LEAVES_SUFFIX = "#leaves"
-# In the order of the arguments of the kernel match_tree.
 TREE_SUFFIXES = ("#tree", "#tree_ranks", "#nodes", LEAVES_SUFFIX)
 
 

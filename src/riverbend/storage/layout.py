@@ -1,4 +1,4 @@
-"""Chooses the column encodings and projections of a snapshot from its schema."""
+"""Chooses the column encodings of a snapshot from its schema."""
 
 import itertools
 from collections.abc import Collection, Mapping, Sequence
@@ -7,10 +7,9 @@ from typing import Any
 
 import numpy as np
 
-from riverbend.model.schema import Column, Index, Schema
+from riverbend.model.schema import Column, Schema
 from riverbend.storage.format import (
     MONTH_SUFFIX,
-    Projection,
     StoredColumn,
     get_plane_count,
 )
@@ -30,7 +29,6 @@ class Layout:
     schema: Schema
     # By name, in schema order, without the privacy unit and with the derived month last.
     columns: dict[str, StoredColumn]
-    projections: tuple[Projection, ...]
     tables: "tuple[Layout, ...]" = ()
 
     def list_tables(self) -> "tuple[Layout, ...]":
@@ -43,14 +41,14 @@ def plan_layout(
 ) -> Layout:
     """Return the layout for data in which no patient has more than identifier_bound identifiers.
 
-    distinct_values holds, by table, the values of each open text column and indexed integer column.
+    distinct_values holds, by table, the values of each open text column.
     """
     rank_count = max(_MIN_IDENTIFIER_VALUE_COUNT, identifier_bound)
     tables = tuple(
         _plan_table(table, values, rank_count)
         for table, values in zip(schema.list_tables(), distinct_values, strict=True)
     )
-    return Layout(schema, {}, (), tables) if schema.tables else tables[0]
+    return Layout(schema, {}, tables) if schema.tables else tables[0]
 
 
 def _plan_table(
@@ -71,11 +69,7 @@ def _plan_table(
         if last - first < _MAX_MONTH_COUNT:
             name = column.name + MONTH_SUFFIX
             columns[name] = _plan_column(name, column, first, last - first + 1)
-    projections = (
-        plan_projection(schema, index, columns, distinct_values.get(index.column, ()))
-        for index in schema.indexes
-    )
-    return Layout(schema, columns, tuple(projections))
+    return Layout(schema, columns)
 
 
 def _pad_texts(texts: Collection[str]) -> set[str]:
@@ -108,28 +102,3 @@ def _plan_column(
         plane_count=plane_count,
         has_validity=column.nullable and not plane_count and name == column.name,
     )
-
-
-def plan_projection(
-    schema: Schema, index: Index, columns: dict[str, StoredColumn], values: Collection[Any]
-) -> Projection:
-    """Return the projection of index. values are those that an integer column has."""
-    partitions, start = [], 0
-    keys = (text[: index.prefix_length or None] for text in columns[index.column].dictionary)
-    indexed_keys = set(index.values)
-    for key, group in itertools.groupby(keys):
-        end = start + len(list(group))
-        if not indexed_keys or key in indexed_keys:
-            partitions.append((start, end))
-        start = end
-    if schema.get_column(index.column).type == "integer":
-        integers = indexed_keys.intersection(values) if indexed_keys else values
-        codes = sorted(int(value) - columns[index.column].minimum for value in integers)
-        partitions = [(code, code + 1) for code in codes]
-    if index.columns is None:
-        identifiers = list_ranked_identifiers(schema)
-        names = [name for name in columns if name not in identifiers]
-    else:
-        # The month accompanies its date.
-        names = [name for name in columns if name.removesuffix(MONTH_SUFFIX) in index.columns]
-    return Projection(index.column, tuple(partitions), tuple(names))

@@ -2,7 +2,7 @@
 
 import hashlib
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -11,28 +11,20 @@ from typing import BinaryIO
 import numpy as np
 
 from riverbend.storage.arrow_columns import Array
-from riverbend.storage.clustering import IndexedRows, index_rows, order_patients
-from riverbend.storage.column_arrays import build_column_arrays
+from riverbend.storage.column_arrays import build_column_arrays, compute_ranks
 from riverbend.storage.encoding import PatientBlock, TableBlock
 from riverbend.storage.format import (
     ARRAY_ALIGNMENT,
     FILE_PADDING,
     PATIENT_NUMBERS_NAME,
     PATIENTS_NAME,
-    Projection,
     Segment,
     StoredArray,
 )
 from riverbend.storage.huge_pages import HUGE_PAGE_BYTES
 from riverbend.storage.layout import Layout
-from riverbend.storage.sorting import mark_changes, sort_rows
-from riverbend.storage.trees import compute_ranks
+from riverbend.storage.sorting import sort_rows
 from riverbend.system.threads import ThreadPool
-
-# A projection's largest partitions get a bitmap of their patients, if they have this many entries
-# per patient. For the others, deriving it from the row numbers is as fast.
-_MAX_PATIENT_BITMAP_COUNT = 32
-_MIN_ENTRIES_PER_PATIENT = 1 / 32
 
 
 @dataclass(frozen=True)
@@ -107,12 +99,6 @@ class _TableBuilder:
             name: np.concatenate([block.codes.pop(name) for block in blocks])
             for name in layout.columns
         }
-        self.indexes = list(
-            pool.run_tasks(
-                partial(index_rows, projection, self.codes[projection.column], self.row_counts)
-                for projection in layout.projections
-            )
-        )
 
     def build_arrays(self, patient_order: Array, is_only_table: bool) -> Iterator[dict[str, Array]]:
         """Yield the table's arrays, a few at a time."""
@@ -125,37 +111,14 @@ class _TableBuilder:
         yield boundaries
         offsets = boundaries["offsets"]
         starts = offsets.take(numbers)
-        row_order = _expand_runs(first_rows.take(numbers) - starts, starts, offsets[-1], 1)
-        patients = _expand_runs(numbers.view(np.int32), starts, offsets[-1], 0)
+        row_order = _expand_runs(first_rows.take(numbers) - starts, starts, offsets[-1])
 
-        def reorder_column(name: str) -> dict[str, Array]:
-            self.codes[name] = self.codes[name].take(row_order)
-            return {}
+        def build_column(name: str) -> dict[str, Array]:
+            codes = self.codes.pop(name).take(row_order)
+            arrays = build_column_arrays(self._layout.columns[name], codes)
+            return {name + suffix: values for suffix, values in arrays.items()}
 
-        projections = self._layout.projections
-        tasks: list[Callable[[], dict[str, Array]]] = [
-            partial(_build_entries, projection, index, row_order, patients, len(row_counts))
-            for projection, index in zip(projections, self.indexes, strict=True)
-        ]
-        tasks += [partial(reorder_column, name) for name in self.codes]
-        entries = {name: a for arrays in self._pool.run_tasks(tasks) for name, a in arrays.items()}
-        tasks = [partial(self._build_column, name) for name in self.codes]
-        for projection in projections:
-            rows = entries[f"{projection.column}/rows"].astype(np.intp)
-            tasks += [
-                partial(self._copy_column, projection, name, rows) for name in projection.columns
-            ]
-        yield entries
-        yield from self._pool.run_tasks(tasks)
-        self.codes.clear()
-
-    def _build_column(self, name: str) -> dict[str, Array]:
-        arrays = build_column_arrays(self._layout.columns[name], self.codes[name])
-        return {name + suffix: values for suffix, values in arrays.items()}
-
-    def _copy_column(self, projection: Projection, name: str, rows: Array) -> dict[str, Array]:
-        arrays = build_column_arrays(self._layout.columns[name], self.codes[name].take(rows))
-        return {f"{projection.column}/{name}{suffix}": values for suffix, values in arrays.items()}
+        yield from self._pool.run_tasks([partial(build_column, name) for name in self.codes])
 
 
 def write_segment(
@@ -168,10 +131,8 @@ def write_segment(
     ]
     row_counts = np.sum([table.row_counts for table in tables], axis=0)
     hashes = np.concatenate([block.hashes for block in blocks])
-    indexes = [index for table in tables for index in table.indexes]
-    order = order_patients(
-        row_counts, indexes, tables[0].codes.get(layout.schema.order_column), hashes
-    )
+    # Patients with equal hashes have equal rows, so the order between them changes no byte.
+    order = sort_rows([row_counts, hashes])
     with path.open("wb") as file:
         writer = _ArrayWriter(file)
         seeds = writer.write_arrays({"seeds": (hashes.take(order) >> np.uint64(48)).astype("<u2")})
@@ -193,7 +154,7 @@ def write_segment(
     written = tuple(
         WrittenSegment(
             *describe_segment(table.row_counts, arrays),
-            # The engine reads an increasing identifier as the row number, which is per table.
+            # Earlier releases read an increasing identifier as the row number within its table.
             frozenset() if layout.tables else table.increasing_identifiers,
             table.unique_identifiers,
             conflicting_patients,
@@ -220,37 +181,11 @@ def _build_boundaries(row_counts: Array) -> dict[str, Array]:
     return {"offsets": offsets.astype("<u4"), "ranks": ranks, "starts": starts}
 
 
-def _expand_runs(values: Array, starts: Array, length: int, step: int) -> Array:
-    """Return, for each index, the value of its run plus index * step.
+def _expand_runs(values: Array, starts: Array, length: int) -> Array:
+    """Return, for each index, the value of its run plus the index.
 
     Unlike numpy.repeat, this releases the interpreter lock.
     """
-    differences = np.full(length, step, values.dtype)
-    differences[starts] = np.diff(values, prepend=step) + step
+    differences = np.ones(length, values.dtype)
+    differences[starts] = np.diff(values, prepend=1) + 1
     return differences.cumsum(dtype=values.dtype, out=differences)
-
-
-def _build_entries(
-    projection: Projection,
-    index: IndexedRows,
-    row_order: Array,
-    patients: Array,
-    patient_count: int,
-) -> dict[str, Array]:
-    """Return a projection's arrays, other than those of its columns."""
-    offsets = np.append(0, index.sizes.cumsum())
-    partitions = index.partitions.take(row_order)
-    if offsets[-1] == len(partitions):
-        rows = sort_rows([partitions])
-    else:
-        rows = np.flatnonzero(partitions < len(index.sizes))
-        rows = rows.take(sort_rows([partitions.take(rows)]))
-    entry_patients = patients.take(rows)
-    starts = mark_changes(entry_patients)
-    starts[offsets[offsets < len(rows)]] = True
-    arrays = {"offsets": offsets.astype("<u4"), "rows": rows.astype("<u4"), "starts": starts}
-    for partition in np.argsort(-index.sizes, kind="stable")[:_MAX_PATIENT_BITMAP_COUNT]:
-        if index.sizes[partition] >= _MIN_ENTRIES_PER_PATIENT * patient_count:
-            has_entry = arrays[f"patients#{partition}"] = np.zeros(patient_count, bool)
-            has_entry[entry_patients[offsets[partition] : offsets[partition + 1]]] = True
-    return {f"{projection.column}/{name}": values for name, values in arrays.items()}

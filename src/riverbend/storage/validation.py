@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from riverbend.model.schema import Column, validate_schema
+from riverbend.storage.column_arrays import compute_ranks
 from riverbend.storage.format import (
     ARRAY_ALIGNMENT,
     LEAVES_SUFFIX,
@@ -28,19 +29,14 @@ from riverbend.storage.format import (
     get_bit_width,
     get_plane_count,
 )
-from riverbend.storage.layout import plan_projection
 from riverbend.storage.mapped_segment import MappedSegment
 from riverbend.storage.months import to_months
-from riverbend.storage.trees import (
-    RANK_WORD_COUNT,
-    build_tree,
-    compute_ranks,
-    find_coarse_leaves,
-)
 from riverbend.system.errors import InvalidRequestError
 
 _FILE_NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9._-]{0,99}")
 _MAX_COUNT = 2**31 - 1
+# A tree has one rank for this many words.
+_RANK_WORD_COUNT = 16
 
 
 def validate_manifest(manifest: Manifest) -> None:
@@ -107,7 +103,10 @@ def _validate_table(manifest: Manifest, is_one_of_several: bool) -> None:
 
 
 def validate_arrays(manifest: Manifest, segment: MappedSegment) -> None:
-    """Raise SnapshotError unless each offset, row number and code of segment is in range."""
+    """Raise SnapshotError unless each offset and code of segment is in range.
+
+    Nothing reads the trees and projections of earlier releases, so they may hold anything.
+    """
     row_count, file_name = segment.description.row_count, segment.description.file_name
     _validate_padding(segment)
     offsets = segment.read_array("offsets").astype(np.int64)
@@ -139,23 +138,6 @@ def validate_arrays(manifest: Manifest, segment: MappedSegment) -> None:
         is_ordered = _has_stated_order(column, codes, patients, manifest.schema.order_column)
         _require(is_ordered, f"{column.name} in {file_name} lacks its stated order or uniqueness")
     _validate_months(manifest, segment)
-    _validate_search_structures(manifest, segment)
-    for projection in manifest.projections:
-        prefix = f"{projection.column}/"
-        rows = segment.read_array(prefix + "rows")
-        _require(
-            _spans_range(segment.read_array(prefix + "offsets"), len(rows))
-            and (rows < row_count).all()
-            and all(
-                np.array_equal(segment.read_array(prefix + name), segment.read_array(name)[rows])
-                for column in manifest.columns
-                if column.name in projection.columns
-                for name, _ in _list_code_arrays(column)
-            ),
-            f"the projection on {projection.column} in {file_name} does not match its rows",
-        )
-        _validate_partitions(manifest, projection, segment)
-        _validate_entry_patients(projection, segment, patients[rows])
 
 
 def validate_row_totals(segment: MappedSegment, tables: list[MappedSegment]) -> None:
@@ -189,46 +171,6 @@ def _has_stated_order(
     return bool((codes < column.value_count).all() and np.diff(keys).all())
 
 
-def _validate_partitions(
-    manifest: Manifest, projection: Projection, segment: MappedSegment
-) -> None:
-    """Raise SnapshotError unless each partition of the index has exactly its rows, in order."""
-    name, columns = projection.column, {column.name: column for column in manifest.columns}
-    problem = f"the partitions of {name} in {segment.description.file_name} do not fit its index"
-    indexes = [index for index in manifest.schema.indexes if index.column == name]
-    _require(len(indexes) == 1, problem)
-    codes = segment.read_codes(columns[name])
-    values = (np.unique(codes[codes < columns[name].value_count]) + columns[name].minimum).tolist()
-    expected = plan_projection(manifest.schema, indexes[0], columns, values)
-    # An integer column also has partitions for the values of other segments.
-    _require(set(expected.partitions) <= set(projection.partitions), problem)
-    # A code lies in a partition if an odd number of the partitions' bounds are at most that code.
-    bound_counts = np.searchsorted(np.ravel(projection.partitions), codes, "right")
-    rows = np.flatnonzero(bound_counts % 2)
-    partitions = bound_counts[rows] // 2
-    sizes = np.bincount(partitions, minlength=len(projection.partitions))
-    _require(np.array_equal(np.diff(segment.read_array(f"{name}/offsets")), sizes), problem)
-    expected_rows = rows[np.argsort(partitions, kind="stable")]
-    _require(np.array_equal(segment.read_array(f"{name}/rows"), expected_rows), problem)
-
-
-def _validate_entry_patients(
-    projection: Projection, segment: MappedSegment, patients: NDArray[Any]
-) -> None:
-    """Raise SnapshotError unless the projection's bitmaps fit `patients`, which is by entry."""
-    description, prefix = segment.description, f"{projection.column}/"
-    offsets = segment.read_array(prefix + "offsets")
-    starts = np.diff(patients, prepend=-1) != 0
-    starts[offsets[offsets < len(patients)]] = True
-    expected = {prefix + "starts": starts}
-    for name, partition in _list_patient_bitmaps(projection, description):
-        members = patients[offsets[partition] : offsets[partition + 1]]
-        expected[name] = np.bincount(members, minlength=description.patient_count) > 0
-    for name, bits in expected.items():
-        is_equal = np.array_equal(segment.read_array(name), bits)
-        _require(is_equal, f"{name} in {description.file_name} does not match the entries")
-
-
 def _validate_months(manifest: Manifest, segment: MappedSegment) -> None:
     columns, name = {item.name: item for item in manifest.columns}, manifest.schema.order_column
     if (date := columns.get(name)) and (month := columns.get(name + MONTH_SUFFIX)):
@@ -237,29 +179,6 @@ def _validate_months(manifest: Manifest, segment: MappedSegment) -> None:
         expected = np.where(days < date.value_count, months, month.value_count)
         is_equal = np.array_equal(segment.read_codes(month), expected)
         _require(is_equal, f"{month.name} in {segment.description.file_name} does not match {name}")
-
-
-def _validate_search_structures(manifest: Manifest, segment: MappedSegment) -> None:
-    """Raise SnapshotError unless the trees, and the ranks of sparse arrays, fit their codes."""
-    names, expected = segment.description.arrays.keys(), {}
-    columns = {column.name: column for column in manifest.columns}
-    present_suffix, ranks_suffix, _ = SPARSE_SUFFIXES
-    for name in names:
-        if name.endswith(present_suffix):
-            present = segment.read_array(name)
-            ranks = compute_ranks(np.flatnonzero(present), len(present))
-            expected[name.removesuffix(present_suffix) + ranks_suffix] = ranks
-    for column in _list_tree_columns(manifest, segment.description):
-        codes = segment.read_codes(column).astype(np.uint16)
-        month = column.name + MONTH_SUFFIX
-        expected |= {column.name + key: values for key, values in build_tree(codes).items()}
-        if month + LEAVES_SUFFIX in names:
-            expected[month + LEAVES_SUFFIX] = find_coarse_leaves(
-                codes, segment.read_codes(columns[month])
-            )
-    for name, values in expected.items():
-        is_equal = np.array_equal(segment.read_array(name), values)
-        _require(is_equal, f"{name} in {segment.description.file_name} does not match its column")
 
 
 def _require(condition: bool | np.bool_, problem: str) -> None:
@@ -324,7 +243,7 @@ def _list_tree_shapes(
         words, ranks, nodes, leaves = (column.name + suffix for suffix in TREE_SUFFIXES)
         word_count, leaf_count = _get_length(segment, words), max(_get_length(segment, leaves), 1)
         yield words, (word_count, 64)
-        yield ranks, (word_count // RANK_WORD_COUNT + 1, 32)
+        yield ranks, (word_count // _RANK_WORD_COUNT + 1, 32)
         yield nodes, (3 * leaf_count, 32)
         yield leaves, (leaf_count, 32)
         if any(item.name == column.name + MONTH_SUFFIX for item in manifest.columns):

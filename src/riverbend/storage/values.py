@@ -32,12 +32,11 @@ class ValueEncoder:
     def __init__(self, schema: Schema) -> None:
         self.schema = schema
         self._lock = threading.Lock()
-        indexed_names = {index.column for index in schema.indexes}
-        # By text or indexed column, a number for each value in the order of arrival. NULL is 0.
+        # By text column, a number for each value in the order of arrival. NULL is 0.
         self.value_numbers: dict[str, dict[Any, int]] = {
             column.name: {value: index + 1 for index, value in enumerate(column.values)}
             for column in schema.columns
-            if column.type == "text" or column.name in indexed_names
+            if column.type == "text"
         }
 
     def encode_batch(self, batch: pa.RecordBatch) -> EncodedRows:
@@ -69,10 +68,9 @@ class ValueEncoder:
         if column.values and len(known) > len(column.values):
             raise InvalidRequestError(f"column {column.name} has a value outside its domain")
         if len(known) > MAX_DICTIONARY_SIZE:
-            remedy = "declare it as an identifier" if column.type == "text" else "remove its index"
             raise InvalidRequestError(
                 f"column {column.name} has more than {MAX_DICTIONARY_SIZE} distinct values; "
-                f"{remedy}, or leave it out of the schema"
+                "declare it as an identifier, or leave it out of the schema"
             )
         return numbers
 
@@ -93,8 +91,6 @@ class ValueEncoder:
         least, greatest = pc.min_max(values).as_py().values()
         if least is not None and (least < column.minimum or greatest > column.maximum):
             raise InvalidRequestError(f"column {column.name} has a value outside its domain")
-        if column.name in self.value_numbers:
-            self.add_values(column, values.unique().drop_null().to_numpy().tolist())
         stored_values = values.fill_null(column.maximum + 1).to_numpy()
         codes = stored_values - column.minimum if column.minimum else stored_values
         return narrow_codes(codes, column.maximum + 1 - column.minimum)

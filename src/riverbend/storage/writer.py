@@ -233,7 +233,7 @@ def build_manifest(layout: Layout, segments: list[WrittenSegment]) -> Manifest:
         schema=layout.schema,
         max_patient_row_count=max((item.max_patient_row_count for item in segments), default=0),
         columns=tuple(columns.values()),
-        projections=layout.projections,
+        projections=(),
         segments=tuple(written.segment for written in segments),
         tables=tuple(
             build_manifest(table, [written.tables[index] for written in segments])

@@ -107,7 +107,7 @@ class CompiledPlans:
         if compiled.estimate_padding_seconds() > max_seconds:
             return None
         groups = select_tile_groups(snapshot.schema, compiled.columns, compiled.layouts)
-        min_bytes = compute_min_memory_bytes(max(compiled.scratch_bytes, plan.table_bytes))
+        min_bytes = compute_min_memory_bytes(max(compiled.scratch_bytes, plan.table_bytes or 0))
         run_count = min(tasks.MAX_BATCH_COUNT, _MAX_BATCH_VALUE_COUNT // plan.release.value_count)
         limits = replace(
             statistic.limits,

@@ -65,6 +65,8 @@ class KernelMemory:
         self._texts = texts
         self._inference = inference
         self._row_counts: dict[int, int] = {}
+        # The texts that functions build, for as many rows as a table can have.
+        self._text_bytes = 0
         steps = list(map(self._list_steps, aggregations))
         # A patient past max_row_count is still read, and her texts are in the lookup tables.
         min_count = limits.MAX_PATIENT_ROW_COUNT * (max_row_count < limits.MAX_PATIENT_ROW_COUNT)
@@ -88,6 +90,11 @@ class KernelMemory:
     def exceeds_limit(self) -> bool:
         """Tell whether the plan gets the row limits of DuckDB, which streams its expressions."""
         return self.patient_bytes + self._own_table_bytes > limits.MAX_PATIENT_BYTES
+
+    def bound_wide_tables(self) -> int | None:
+        """Return the lookup tables' bytes if the plan exceeds_limit, or None if they do too."""
+        byte_count = self._text_bytes + self.table_bytes
+        return byte_count if byte_count <= limits.MAX_PATIENT_BYTES else None
 
     def _list_tables(self, aggregation: Aggregation) -> Iterator[tuple[int, int]]:
         """Yield each function's table entries for one stored text, and the bytes of an entry."""
@@ -140,6 +147,7 @@ class KernelMemory:
         has_only_tables = all(_reads_one_text(call) for _, call in text_calls)
         for row_count, call in text_calls:
             byte_count = _TEXT_OBJECT_BYTES + _CHARACTER_BYTES * self._measure_text(call)
+            self._text_bytes += limits.MAX_PATIENT_ROW_COUNT * byte_count
             steps.append(
                 (limits.MAX_PATIENT_ROW_COUNT if has_only_tables else row_count, byte_count)
             )

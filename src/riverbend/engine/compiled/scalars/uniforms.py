@@ -8,6 +8,7 @@ from dataclasses import replace
 from typing import Any, NamedTuple
 
 from riverbend.engine.compiled.ir.derived import Derived, Dictionary, derive_parameters
+from riverbend.engine.compiled.ir.function import UnsupportedPlanError
 from riverbend.engine.compiled.ir.inputs import pass_number
 from riverbend.engine.compiled.ir.masks import FALSE, TRUE
 from riverbend.engine.compiled.ir.values import (
@@ -51,6 +52,8 @@ get_text_call_seconds = _text_call_seconds.get
 @contextlib.contextmanager
 def declare_plan(plan: Plan, domains: Mapping[str, ParameterDomain]) -> Iterator[None]:
     """Lower the enclosed expressions of plan for any parameters within domains."""
+    if plan.table_bytes is None:
+        raise UnsupportedPlanError("its lookup tables could need too much memory")
     token = _domains.set(domains)
     _text_call_seconds.set(plan.text_call_seconds)
     try:
