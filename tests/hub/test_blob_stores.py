@@ -1,11 +1,13 @@
 """The blob stores and archives of a running hub. The tests share one cluster, in order."""
 
 import shutil
+import tarfile
 
 import pytest
 from msgspec.structs import replace
 
-from riverbend import PermissionDeniedError
+from riverbend import InvalidRequestError, PermissionDeniedError
+from riverbend.deploy.backup import create_backup, restore_backup
 from tests.deploy.waiting import wait_until
 from tests.hub.test_skipped_work import REQUEST
 
@@ -74,6 +76,39 @@ def test_every_result_survives_the_loss_of_each_disk_in_turn(cluster, results):
         shutil.rmtree(cluster.load_node_config(name).data_directory)
         cluster.start(name)
         cluster.wait_until_ready([name])
+    assert_results_are_served(cluster, "hub-1", results)
+
+
+def test_backups_copy_an_archive_once_and_restore_every_result(cluster, results, tmp_path):
+    config, directory = cluster.load_node_config("hub-1"), tmp_path / "archives"
+    create_backup(config, tmp_path / "first.tar", directory)
+    (path,) = directory.iterdir()
+    content, modification_time = path.read_bytes(), path.stat().st_mtime_ns
+    create_backup(cluster.load_node_config("hub-2"), tmp_path / "second.tar", directory)
+    assert (list(directory.iterdir()), path.stat().st_mtime_ns) == ([path], modification_time)
+    for name in ("first.tar", "second.tar"):
+        with tarfile.open(tmp_path / name) as backup:
+            assert path.name not in backup.getnames()
+    damaged_content = content[:-9] + bytes(9)
+    path.write_bytes(damaged_content)
+    create_backup(config, tmp_path / "third.tar", directory)
+    assert path.read_bytes() == content
+
+    cluster.stop("hub-1")
+    expected_blobs = read_blobs(cluster, "hub-1")
+    # The replica's own disk has the archive.
+    restore_backup(config, tmp_path / "first.tar")
+    shutil.rmtree(config.data_directory)
+    with pytest.raises(InvalidRequestError, match="give the --archives"):
+        restore_backup(config, tmp_path / "first.tar")
+    path.write_bytes(damaged_content)
+    with pytest.raises(InvalidRequestError, match=f"no intact archive {path.name}"):
+        restore_backup(config, tmp_path / "first.tar", directory)
+    path.write_bytes(content)
+    restore_backup(config, tmp_path / "first.tar", directory)
+    assert read_blobs(cluster, "hub-1")[path.name] == expected_blobs[path.name]
+    cluster.start("hub-1")
+    cluster.wait_until_ready(["hub-1"])
     assert_results_are_served(cluster, "hub-1", results)
 
 

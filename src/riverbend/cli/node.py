@@ -42,6 +42,13 @@ config_argument = click.argument(
 backup_argument = click.argument(
     "backup_path", type=Path, metavar="FILE", help="The backup, a tar file."
 )
+archives_option = click.option(
+    "--archives",
+    "archive_directory",
+    type=Path,
+    metavar="DIRECTORY",
+    help="Where the hub's backups share their archives of runs, so that each is copied once.",
+)
 
 
 @command.command("init")
@@ -202,23 +209,26 @@ def vouch_for_node(name: str, profile: Path, is_confirmed: bool) -> None:
 @command.command("backup")
 @config_argument
 @backup_argument
-def back_up_node(config_path: Path, backup_path: Path) -> None:
+@archives_option
+def back_up_node(config_path: Path, backup_path: Path, archive_directory: Path | None) -> None:
     """Save the node's log and state, but no patient rows. The node may be running."""
     with show_progress("Copying and verifying"):
-        backup = create_backup(load_config(config_path, NodeConfig), backup_path)
+        backup = create_backup(load_config(config_path, NodeConfig), backup_path, archive_directory)
     print_text(f"Wrote {backup_path}: {backup.name} through log index {backup.last_index}.")
 
 
 @command.command("restore")
 @config_argument
 @backup_argument
-def restore_node(config_path: Path, backup_path: Path) -> None:
+@archives_option
+def restore_node(config_path: Path, backup_path: Path, archive_directory: Path | None) -> None:
     """Replace a stopped node's log and state with a backup.
 
     A hospital then recovers its spending from the receipts that the hub still has.
     """
     with show_progress("Verifying and restoring"):
-        backup, replaced_path = restore_backup(load_config(config_path, NodeConfig), backup_path)
+        config = load_config(config_path, NodeConfig)
+        backup, replaced_path = restore_backup(config, backup_path, archive_directory)
     print_text(f"Restored {backup.name} to {format_value(backup.created_at)}.")
     if replaced_path:
         print_text(f"Its previous state is in {replaced_path}.")

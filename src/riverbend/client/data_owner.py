@@ -196,7 +196,8 @@ class DataOwnerClient(BaseClient):
         self, requests: Sequence[models.Request]
     ) -> list[forecasts.ApprovalPreview]:
         """Return what requests can take from each of one's own datasets that they read."""
-        budgets, approvals = await asyncio.gather(self.list_budgets(), self._list_approvals())
+        listing = self._list_approvals([item.id for item in requests])
+        budgets, approvals = await asyncio.gather(self.list_budgets(), listing)
         previews = []
         for dataset in (budget.dataset for budget in budgets):
             rows = {row.id: row for row in approvals if row.dataset == dataset}
@@ -250,14 +251,9 @@ class DataOwnerClient(BaseClient):
         unused_runs = map(forecasts.get_unused_runs, summaries, documents)
         return [await self._add_expiry(runs) for runs in unused_runs]
 
-    async def _list_approvals(self) -> list[ApprovalRow]:
+    async def _list_approvals(self, request_ids: Sequence[str] = ()) -> list[ApprovalRow]:
         """Return the requests that the hospital has approved, and that may yet run."""
-        approvals: list[ApprovalRow] = []
-        while True:
-            page = await self.call_hub(ListApprovals(approvals[-1].id if approvals else None))
-            approvals += page
-            if len(page) < MAX_PAGE_SIZE:
-                return approvals
+        return await self.call_hub(ListApprovals(list(request_ids)))
 
     async def list_budgets(self) -> list[models.Budget]:
         """Return the open year's budget of each dataset that one may act for. No hub is needed."""

@@ -41,6 +41,8 @@ class UnusedRuns(NamedTuple):
     # The epsilon, in units of 1e-9, of each round that its started fits have not been charged.
     open_epsilons: Sequence[int] = ()
     is_expired: bool = False
+    # As in ApprovalRow.
+    request_count: int = 1
 
 
 class BudgetPart(NamedTuple):
@@ -148,6 +150,7 @@ def list_approved_runs(
             row.unused_run_count + (0 if document else row.open_fit_count),
             document,
             row.is_library,
+            request_count=row.request_count,
         )
         for row, document in itertools.zip_longest(approvals, documents)
     ]
@@ -178,11 +181,12 @@ class _Demand(NamedTuple):
     is_library: bool = False
     has_runs: bool = True
     exceeds_run_limit: bool = False
+    request_count: int = 1
 
 
 def _list_demands(spending: Spending, requests: Iterable[UnusedRuns]) -> list[_Demand]:
     budget, demands = spending.budget, []
-    # A year has 100,000 approvals without their document, but far fewer different charges.
+    # Many approvals without their document have equal charges.
     compute_charge = functools.cache(budget.compute_charge)
     for runs in requests:
         if runs.document:
@@ -190,8 +194,12 @@ def _list_demands(spending: Spending, requests: Iterable[UnusedRuns]) -> list[_D
         else:
             charge = compute_charge(runs.epsilon) * runs.run_count
             charge = budget.remaining if runs.is_library else charge
-            demand = _Demand(charge, charge, is_library=runs.is_library)
-        limit = _subtract_spending(budget.request_cap, spending.by_request.get(runs.request_id))
+            demand = _Demand(
+                charge, charge, is_library=runs.is_library, request_count=runs.request_count
+            )
+        # The other requests of a shared row may have spent nothing.
+        spent = spending.by_request.get(runs.request_id) if runs.request_count == 1 else None
+        limit = _subtract_spending(budget.request_cap, spent)
         limit = Decimal(0) if runs.is_library and not budget.library_cap else limit
         demands.append(demand._replace(charge=limit) if limit < demand.charge else demand)
     return demands
@@ -221,9 +229,9 @@ def _add_demands(spending: Spending, demands: Sequence[_Demand]) -> Decimal:
     library_charge = Decimal(0)
     for demand in demands:
         if demand.is_library:
-            library_charge += demand.charge
+            library_charge += demand.charge * demand.request_count
         else:
-            charges[demand.researchers] += demand.charge
+            charges[demand.researchers] += demand.charge * demand.request_count
     total = Decimal(0)
     for names, charge in charges.items():
         caps = {name: budget.named_caps.get(name, budget.researcher_cap) for name in names}
@@ -269,7 +277,7 @@ def build_preview(
         charge=charge,
         uncapped_charge=uncapped_charge,
         outlasts_caps=charge < uncapped_charge and has_later_year,
-        other_approval_count=len(other_demands),
+        other_approval_count=sum(demand.request_count for demand in other_demands),
         other_charge=_add_demands(spending, other_demands),
         parts=parts,
         has_runs=any(demand.has_runs for demand in demands),

@@ -2,6 +2,8 @@
 
 A backup is a tar file of `backup.json`, the consensus directory's files and the blobs. A restored
 replica is just a replica with an old disk, so it takes no part in a majority until it catches up.
+
+The hub's archives never change. So its backups can keep them in one shared directory instead.
 """
 
 import contextlib
@@ -13,7 +15,7 @@ import shutil
 import tarfile
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -55,13 +57,15 @@ _REPAIR_POLL_COUNT, _REPAIR_POLL_SECONDS = 30, 0.1
 class BackupDescription(msgspec.Struct, frozen=True, kw_only=True):
     """The content of backup.json."""
 
-    format_version: Literal[1, 2] = 2
+    format_version: Literal[1, 2, 3] = 2
     name: str
     group: str
     created_at: datetime.datetime
     last_index: int
     # By file name. A replica would take a damaged last record for a torn write and drop it.
     sha256: dict[str, str]
+    # From version 3: the byte count of each blob that is in the directory of archives, by id.
+    archives: dict[int, int] = {}
 
 
 class _ReferencedBlob(NamedTuple):
@@ -70,6 +74,7 @@ class _ReferencedBlob(NamedTuple):
     erasures: list[Extent]
     # False if an entry that may be uncommitted has released it.
     is_required: bool
+    is_archive: bool = False
 
     def is_intact(self, content: bytes) -> bool:
         """Return whether content has every referenced item."""
@@ -88,30 +93,51 @@ def is_node_running(config: NodeConfig) -> bool:
         return True
 
 
-def create_backup(config: NodeConfig, backup_path: Path) -> BackupDescription:
-    """Write a verified backup of a replica, which may be running."""
+def create_backup(
+    config: NodeConfig, backup_path: Path, archive_directory: Path | None = None
+) -> BackupDescription:
+    """Write a verified backup of a replica, which may be running.
+
+    With archive_directory, the hub's archives are kept there, and copied only if it lacks them.
+    """
     source = config.consensus_directory
     if not (source / "manifest").exists():
         raise NotFoundError(f"{config.name} has no state in {source}; has it ever run?")
     check_file_is_new(backup_path)
     backup_path.parent.mkdir(parents=True, exist_ok=True)
+    shared_names = set[str]()
+    if archive_directory:
+        archive_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        sync_path(archive_directory.absolute().parent)
+        shared_names.update(path.name for path in archive_directory.glob(_BLOB_PATTERN))
     staging_prefix = f".backup-{config.name}.staging-"
     for _ in range(_COPY_ATTEMPT_COUNT):
         with _create_staging_directory(config, backup_path.parent, staging_prefix) as staging:
             copy = Path(staging, "consensus")
             copy.mkdir(mode=0o700)
             # The log may reference blobs that are archived and deleted, or extended, meanwhile.
-            _copy_blobs(config.blob_directory, copy)
+            _copy_blobs(config.blob_directory, copy, shared_names)
             with defer_checkpoints(source):
                 is_copied = _copy_files(source, copy)
-            _copy_blobs(config.blob_directory, copy)
+            _copy_blobs(config.blob_directory, copy, shared_names)
             # A checkpoint that could not be deferred makes the copy fail here, and it is repeated.
             if not is_copied or (verified := _verify_copy(config, copy)) is None:
                 problem = f"{_COPY_ATTEMPT_COUNT} copies of {source} failed verification"
                 continue
             last_index, blobs, is_learner = verified
             required_blobs = [blob for blob in blobs if blob.is_required and not is_learner]
-            if missing_count := _complete_blobs(config.blob_directory, copy, required_blobs):
+            missing_count, archives = 0, {}
+            if archive_directory:
+                shared_blobs = [b for b in required_blobs if b.is_archive and not b.erasures]
+                archives = {blob.id: blob.byte_count for blob in shared_blobs}
+                BlobFiles(copy).delete_blobs(archives)
+                missing_count = _complete_blobs(
+                    config.blob_directory, archive_directory, shared_blobs
+                )
+            own_blobs = [blob for blob in required_blobs if blob.id not in archives]
+            if missing_count := missing_count + _complete_blobs(
+                config.blob_directory, copy, own_blobs
+            ):
                 problem = (
                     f"{config.name} lacks {missing_count} blobs that its log references, "
                     "and fetches missing or damaged ones after a start"
@@ -119,6 +145,8 @@ def create_backup(config: NodeConfig, backup_path: Path) -> BackupDescription:
                 continue
             _remove_unreferenced_items(copy, blobs)
             description = BackupDescription(
+                format_version=3 if archives else 2,
+                archives=archives,
                 name=config.name,
                 group=config.group,
                 created_at=datetime.datetime.now(datetime.UTC).replace(microsecond=0),
@@ -131,7 +159,9 @@ def create_backup(config: NodeConfig, backup_path: Path) -> BackupDescription:
     raise UnavailableError(f"{problem}; back up another replica")
 
 
-def restore_backup(config: NodeConfig, backup_path: Path) -> tuple[BackupDescription, Path | None]:
+def restore_backup(
+    config: NodeConfig, backup_path: Path, archive_directory: Path | None = None
+) -> tuple[BackupDescription, Path | None]:
     """Restore a stopped replica. Return the backup's description, and where the old state went."""
     _check_node_user(config)
     data_directory = Path(config.data_directory)
@@ -148,6 +178,7 @@ def restore_backup(config: NodeConfig, backup_path: Path) -> tuple[BackupDescrip
             )
         if _hash_files(copy) != description.sha256:
             raise InvalidRequestError(f"{backup_path} is damaged")
+        _add_archives(description, config.blob_directory, archive_directory, copy)
         (copy / RESTORE_MARKER_NAME).touch()
         for path in (*copy.iterdir(), copy):
             sync_path(path)
@@ -210,8 +241,10 @@ def _copy_file(source: Path, destination: Path) -> None:
     shutil.copyfile(source, destination)
 
 
-def _copy_blobs(source: Path, destination: Path) -> None:
+def _copy_blobs(source: Path, destination: Path, omitted_names: Container[str]) -> None:
     for path in source.glob(_BLOB_PATTERN):
+        if path.name in omitted_names:
+            continue
         copy = destination / path.name
         with contextlib.suppress(FileNotFoundError):
             if not copy.exists() or copy.stat().st_size < path.stat().st_size:
@@ -228,6 +261,7 @@ def _complete_blobs(source: Path, destination: Path, blobs: list[_ReferencedBlob
         for blob in list(missing.values()):
             if not blob.is_intact(content := originals.read_blob(blob.id) or b""):
                 break
+            check_free_space(destination, len(content))
             copies.repair_blob(blob.id, content)
             del missing[blob.id]
         if not missing:
@@ -245,6 +279,26 @@ def _remove_unreferenced_items(directory: Path, blobs: list[_ReferencedBlob]) ->
         if blob.id in sizes and (blob.erasures or sizes[blob.id] > blob.byte_count):
             files.erase_items(blob.id, blob.erasures)
             files.truncate_blob(blob.id, min(blob.byte_count, sizes[blob.id]))
+
+
+def _add_archives(
+    description: BackupDescription, blob_directory: Path, source: Path | None, destination: Path
+) -> None:
+    """Copy to destination each archive of description that blob_directory does not have intact."""
+    for blob_id, byte_count in description.archives.items():
+        blob = _ReferencedBlob(blob_id, byte_count, [], is_required=True)
+        with contextlib.suppress(OSError):
+            if blob.is_intact(BlobFiles(blob_directory).read_blob(blob_id) or b""):
+                continue
+        if source is None:
+            raise InvalidRequestError(
+                f"this backup has {len(description.archives)} archives in a separate directory; "
+                "give the --archives with which it was made"
+            )
+        if not blob.is_intact(content := BlobFiles(source).read_blob(blob_id) or b""):
+            raise InvalidRequestError(f"{source} has no intact archive {blob_id:016x}.blob")
+        check_free_space(destination, len(content))
+        BlobFiles(destination).write_chunk(blob_id, 0, content)
 
 
 def _install_blobs(source: Path, blob_directory: Path, replaced_path: Path | None) -> None:
@@ -316,7 +370,8 @@ def _list_referenced_blobs(storage: Storage, stored: StoredState) -> list[_Refer
         machine.observe_membership(log.get_membership(index).index)
         apply_entry(machine, log.get_entry(index), log.get_position(index - 1).term)
     collect_blobs(is_required=True)
-    return list(blobs.values())
+    archive_ids = set() if machine.old_state else state.runs.list_archive_ids()
+    return [blob._replace(is_archive=blob.id in archive_ids) for blob in blobs.values()]
 
 
 def _hash_files(directory: Path) -> dict[str, str]:

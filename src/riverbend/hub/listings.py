@@ -53,7 +53,8 @@ _UNAPPROVED = """sequence IN (
 
 # A run to which the hospital has contributed is a distinct round of a counted fit.
 _APPROVALS_QUERY = """
-SELECT id, dataset, epsilon, max(max_runs - run_count, 0), is_library, ifnull((
+SELECT request, id, dataset, epsilon, max(max_runs - run_count, 0) AS unused_count, is_library,
+ifnull((
     SELECT min(run_count, run_count * round_count - (
         SELECT count(DISTINCT run) FROM runs CROSS JOIN closures ON run = runs.sequence
         WHERE runs.request = requests.sequence AND instr(contributors, :contributor)
@@ -63,8 +64,17 @@ WHERE owner = :group AND request < :last AND decisions.state = 'approved'
 AND requests.state IN ('pending', 'integrated') AND (
     is_library OR run_count < max_runs OR open_fit_count > 0
     OR id IN (SELECT value FROM json_each(:open_ids))
-) ORDER BY request DESC LIMIT :limit
+)
 """
+_NEW_APPROVALS_QUERY = f"SELECT *, 1 FROM ({_APPROVALS_QUERY}) ORDER BY request DESC LIMIT :limit"
+# With max, SQLite takes the other columns from the row that has it.
+_OLD_APPROVALS_QUERY = f"""
+SELECT max(request), id, dataset, epsilon, unused_count, is_library, open_fit_count, count(*)
+FROM ({_APPROVALS_QUERY}) GROUP BY epsilon, unused_count, is_library, open_fit_count, dataset,
+iif(id IN (SELECT value FROM json_each(:separate_ids)), request, 0) ORDER BY 1 DESC
+"""
+# So many of a hospital's newest approvals have a row of their own.
+SEPARATE_APPROVAL_COUNT = 1000
 
 
 def _build_visibility_filter(caller: Identity, is_list: bool = False) -> str:
@@ -198,25 +208,30 @@ class Listings:
             return row
         return msgspec.structs.replace(row, run_count=self.count_visible_runs(caller, row.id))
 
-    def list_approvals(self, caller: Identity, before: str | None) -> list[hub_calls.ApprovalRow]:
+    def list_approvals(
+        self, caller: Identity, request_ids: list[str]
+    ) -> list[hub_calls.ApprovalRow]:
         """Answer ListApprovals."""
         self._check_list([caller.group])
-        last = self.find_request(caller, before) if before else 2**62
         open_counts = self._count_open_runs(caller.group)
         parameters = {
             "group": caller.group,
-            "last": last,
-            "limit": hub_calls.MAX_PAGE_SIZE,
+            "last": 2**62,
+            "limit": SEPARATE_APPROVAL_COUNT,
+            "separate_ids": msgspec.json.encode([*request_ids, *open_counts]).decode(),
             "open_ids": msgspec.json.encode(list(open_counts)).decode(),
             "contributor": encode(caller.group),
         }
         self._state.runs.save_rows()
-        rows = self._query_known_decisions(_APPROVALS_QUERY, parameters)
+        rows = self._query_known_decisions(_NEW_APPROVALS_QUERY, parameters).fetchall()
+        if len(rows) == SEPARATE_APPROVAL_COUNT:
+            parameters["last"] = rows[-1][0]
+            rows += self._query_known_decisions(_OLD_APPROVALS_QUERY, parameters)
         return [
             hub_calls.ApprovalRow(
-                key, dataset, epsilon, run_count + open_counts[key], bool(is_library), fit_count
+                key, dataset, epsilon, run_count + open_counts[key], bool(is_library), *counts
             )
-            for key, dataset, epsilon, run_count, is_library, fit_count in rows
+            for _, key, dataset, epsilon, run_count, is_library, *counts in rows
         ]
 
     def _count_open_runs(self, owner: str) -> collections.Counter[str]:

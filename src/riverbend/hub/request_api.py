@@ -194,7 +194,7 @@ class RequestApi:
         self, caller: Identity, call: hub_calls.ListApprovals
     ) -> list[hub_calls.ApprovalRow]:
         await self.prepare_read(caller)
-        return self._listings.list_approvals(caller, call.before)
+        return self._listings.list_approvals(caller, call.request_ids)
 
     async def _list_absent_owners(
         self, caller: Identity, _call: hub_calls.ListAbsentOwners

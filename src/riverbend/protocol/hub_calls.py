@@ -223,12 +223,14 @@ class ApprovalRow(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_library: bool
     # An upper bound on the number of started fits that lack a round.
     open_fit_count: int = 0
+    # The row stands for this many requests with equal fields. id is that of the newest.
+    request_count: int = 1
 
 
 class ListApprovals(Call[list[ApprovalRow]], frozen=True):
-    """List MAX_PAGE_SIZE approvals, newest first. before is as in ListRequests."""
+    """List the approvals, newest first. Old ones share rows, unless they are among request_ids."""
 
-    before: Name | None = None
+    request_ids: list[Name] = []
 
 
 class ListAbsentOwners(Call[list[Name]], frozen=True):

@@ -289,6 +289,11 @@ class RunTable:
             query = "SELECT record FROM run_records WHERE attempt = ?"
             yield decode(self._store.fetch_value(query, sequence), Run)
 
+    def list_archive_ids(self) -> set[int]:
+        """Return the ids of the blobs that have an archived run."""
+        query = "SELECT DISTINCT blob_id FROM closures WHERE blob_id NOT NULL"
+        return {blob_id for (blob_id,) in self._store.execute(query)}
+
     def archive_runs(self, runs: list[ArchivedRun]) -> None:
         """Replace the records of final runs by their locations."""
         self.save_rows()
