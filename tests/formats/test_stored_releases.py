@@ -43,7 +43,9 @@ def test_the_stored_snapshot_has_every_form_of_array_and_verifies(directory):
     snapshot = open_snapshot(next(directory.rglob(MANIFEST_NAME)).parent)
     (segment,) = snapshot.manifest.segments
     # Bit planes and a projection's bitmaps of patients end with a number.
-    suffixes = ["#0", "/rows", "/patients#0", VALIDITY_SUFFIX]
+    suffixes = ["#0", VALIDITY_SUFFIX]
+    if snapshot.manifest.projections:
+        suffixes += ["/rows", "/patients#0"]
     # Importer version 5 is that of release 0.5, which writes no narrow array and no tree.
     if snapshot.manifest.importer_version < 5:
         suffixes += [*NARROW_SUFFIXES, *TREE_SUFFIXES, ".month#leaves"]

@@ -17,15 +17,18 @@ import traceback
 from decimal import Decimal
 from pathlib import Path
 
+import numpy as np
 from msgspec.structs import replace
 
 from riverbend.engine.compiled.ir.function import UnsupportedPlanError
 from riverbend.engine.compiled.toolchain import list_instruction_sets
+from riverbend.engine.reference.executor import ReferenceStatistic
 from riverbend.query.compiler import compile_statistic
 from riverbend.query.limits import raise_recursion_limit
 from riverbend.query.refusals import RefusalError
 from riverbend.storage.tiles.layouts import list_tile_layouts
-from tests.engine.compiled.harness import assert_same_values, lower_limits, omit_heavy_kernels
+from tests.engine.compiled.guards import guard_memory
+from tests.engine.compiled.harness import compile_here, lower_limits, omit_heavy_kernels
 from tests.engine.neighbour_statistics import NeighbourQueryGenerator, generate_statistic
 from tests.query import clinic
 from tests.query.generator import QueryGenerator, generate_case, generate_rows, write_rows
@@ -101,10 +104,15 @@ def compare_dataset(number, directory, instruction_sets=(), seeds=None):
                 continue
             context = f"{statistic.sql}\n{batch}"
             try:
-                for name in instruction_sets or [available[seed % len(available)]]:
-                    arguments = plan, statistic.parameters, snapshot, batch, name
-                    values = assert_same_values(*arguments, f"seed {seed}, {name}:\n{context}")
-                yield seed, "equal, with a nonzero value" if values.any() else "equal, all zero"
+                names = instruction_sets or [available[seed % len(available)]]
+                compiled = [compile_here(plan, statistic.parameters, snapshot, x) for x in names]
+                values = np.array(ReferenceStatistic(plan, snapshot).execute_batch(batch))
+                for name, item in zip(names, compiled, strict=True):
+                    with guard_memory():
+                        parts = [item.execute_batch(batch, index, 3) for index in range(3)]
+                    message = f"seed {seed}, {name}:\n{context}"
+                    np.testing.assert_array_equal(np.sum(parts, 0), values, message)
+                yield seed, "equal, with a nonzero value" if values[0].any() else "equal, all zero"
             except UnsupportedPlanError as error:
                 yield seed, f"unsupported ({family}, {plan.cost_class}): {error}"
             except Exception as error:
@@ -124,6 +132,9 @@ def main(first_seed, end_seed, *instruction_sets):
                         traceback.print_exception(outcome, limit=-25)
                     outcome = "FAILED"
                 outcomes[outcome] += 1
+        if number % 10 == 0:
+            equal_count = sum(count for x, count in outcomes.items() if x.startswith("equal"))
+            print(f"up to seed {seed}: {equal_count} of {outcomes.total()} equal", flush=True)
     print(*(f"{count} {name}" for name, count in outcomes.most_common()), sep="\n")
     return int("FAILED" in outcomes)
 
