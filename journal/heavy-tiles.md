@@ -135,6 +135,8 @@ These are 14 million synthetic rows in two segments, with the 60 statistics of `
 
 At 150 million rows the capacity is an estimated 53,000 steps, where it was 436,000. **The price is p.** Plans with searches were hit hardest, which [cheaper searches](#cheaper-searches-and-sorts) reduced.
 
+At the default limit of 100,000 rows the trade is larger. For the 15 statistics of `omop` on 200,000 rows, a padded scan's median fell from 37 to 4.7 ms, and p rose from 26 to 323 µs. The interpreter of 0.5 had about 1,400.
+
 Neighbouring pools were timed alternately, 150 times each, for the statistics of `validation`. With the spin, the time included some code that is sensitive to caches. These are the medians' differences in units of p, as the median and the maximum over the statistics, before p had its 3 µs.
 
 | She has 16,384 rows, and joins | With the spin | Without it, as on a core that is too slow |

@@ -150,7 +150,7 @@ class Tally:
         # A store that spans cache lines is slower. So that one kept row does not slow all later
         # steps without any, those write to whole lines past the queue.
         spare_index = self._capacity + -self._capacity % function.lane_count
-        index = length if function.skips_steps else bits.choose(length, spare_index)
+        index = bits.choose(length, spare_index)
         for value in values:
             is_narrow = function.instruction_set != "portable" and value.high < 2**16
             element: Element = "i16" if is_narrow else "i32"
