@@ -152,6 +152,9 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [The price of a study, and the example](example-study.md)
 - [A client without Linux or a compiler](portable-client.md)
 - [Patients who opt out](opt-outs.md)
+- [Study reviews, comments and notifications](comments-and-notifications.md)
+- [Loads from PostgreSQL, data dates and reuse across imports](database-loads.md)
+- [Single sign-on](single-sign-on.md)
 - [Storing a dataset of several tables](several-tables-storage.md)
 - [Synthetic data](synthetic-data.md)
 

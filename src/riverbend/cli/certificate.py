@@ -4,7 +4,6 @@ import datetime
 import re
 from collections.abc import Sequence
 from pathlib import Path
-from typing import get_args
 
 import click
 import msgspec
@@ -15,6 +14,7 @@ from riverbend.cli.command_group import CommandGroup
 from riverbend.cli.options import format_option, profile_option
 from riverbend.cli.output import OutputFormat, print_rows, print_text, show_progress
 from riverbend.deploy.authority import (
+    CERTIFIED_ROLES,
     DEFAULT_VALIDITY_DAYS,
     CertificateAuthority,
     create_signing_request,
@@ -26,7 +26,7 @@ from riverbend.deploy.authority import (
 from riverbend.system.errors import InvalidRequestError
 from riverbend.system.files import read_file
 from riverbend.system.text import format_count, quote_value
-from riverbend.transport.identity import Role, load_certificate
+from riverbend.transport.identity import load_certificate
 
 command = CommandGroup()
 
@@ -39,7 +39,10 @@ authority_option = click.option(
     help="The directory that init-ca created.",
 )
 role_option = click.option(
-    "--role", type=click.Choice(get_args(Role)), required=True, help="owner is a hospital's node."
+    "--role",
+    type=click.Choice(CERTIFIED_ROLES),
+    required=True,
+    help="owner is a hospital's node, and issuer serves logins.",
 )
 group_option = click.option(
     "--group",
@@ -77,7 +80,7 @@ def create_authority(directory: Path, name: str) -> None:
     metavar="DIR",
     help="Where the key and the request are written.",
 )
-def request_certificate(name: str, role: Role, group: str, output_directory: Path) -> None:
+def request_certificate(name: str, role: str, group: str, output_directory: Path) -> None:
     """Create a private key on this machine, and a signing request to send to the authority."""
     request_path = create_signing_request(create_subject(name, role, group), output_directory)
     print_text(f"Send {request_path} to the consortium. The key beside it stays on this machine.")
@@ -101,7 +104,7 @@ def request_certificate(name: str, role: Role, group: str, output_directory: Pat
 def sign_request(
     request_path: Path,
     directory: Path,
-    role: Role,
+    role: str,
     group: str,
     validity_days: int,
     allow_new_key: bool,
@@ -212,6 +215,20 @@ def revoke_certificates(
         authority.confirm_revocations(generation)
     print_text(
         f"Revoked {count} certificate(s). This takes effect when an admin runs:\n"
+        f"  riverbend certificate publish {directory / authority.revocation_list_path.name}"
+    )
+
+
+@command.command("reinstate")
+@authority_option
+@click.argument("name", metavar="NAME", help="A researcher with single sign-on, USER@ISSUER.")
+def reinstate_login(directory: Path, name: str) -> None:
+    """Lift the revocation of a login's name. Her unexpired certificates become valid again."""
+    authority = CertificateAuthority(directory)
+    reinstated_at = datetime.datetime.fromtimestamp(authority.reinstate_login(name), datetime.UTC)
+    print_text(
+        f"Reinstated {name}. Certificates that expired by {reinstated_at:%F %T} UTC stay revoked.\n"
+        "This takes effect when an admin runs:\n"
         f"  riverbend certificate publish {directory / authority.revocation_list_path.name}"
     )
 

@@ -18,6 +18,7 @@ import click
 
 from riverbend.cli.command_group import INTERRUPTED_EXIT_CODE, CommandGroup
 from riverbend.protocol.version import SOFTWARE_VERSION
+from riverbend.system.configuration import LOGIN_PROFILE_PATH
 from riverbend.system.core_dumps import disable_core_dumps
 from riverbend.system.errors import (
     ConflictError,
@@ -31,6 +32,7 @@ from riverbend.system.installation import require_node_support
 
 COMMANDS = {
     "demo": "Run one study on a temporary cluster.",
+    "login": "Sign in as a researcher with your institution's account.",
     "request": "Check, submit, review and decide requests.",
     "study": "Price all requests of a study together.",
     "run": "Run integrated requests and read their results.",
@@ -45,14 +47,15 @@ COMMANDS = {
     "audit": "Export a ledger or a result, and verify an export offline.",
     "cluster": "Start and stop a whole network on this machine.",
     "certificate": "Request, sign, renew and revoke certificates.",
+    "issuer": "Run the service that certifies researchers after a login.",
     "profile": "Create and inspect a user's profile.",
     "data-owner": "Add, list and remove a hospital's data owners.",
     "hospital": "Remove a hospital from the network, or admit it again.",
     "node": "Configure, check, run, back up and restore a replica.",
     "group": "Show and change the replicas of a hospital or the hub.",
 }
-# These start or open nodes, and import modules that exist only on Linux.
-NODE_COMMANDS = ("demo", "cluster", "node")
+# These start or open servers, and import modules that exist only on Linux.
+NODE_COMMANDS = ("demo", "cluster", "node", "issuer")
 _GC_THRESHOLD = 200_000
 # Exit code 2 is a usage error, and 1 is any other failure.
 _EXIT_CODES: dict[type[Exception], int] = {
@@ -163,6 +166,8 @@ def main() -> None:
     warnings.formatwarning = lambda message, *_, **__: f"warning: {message}\n"
     # Importing NumPy would otherwise start one spinning thread per core, and no command uses BLAS.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    if os.path.isfile(login_profile := os.path.expanduser(LOGIN_PROFILE_PATH)):
+        os.environ.setdefault("RIVERBEND_PROFILE", login_profile)
     # Imports create about 100,000 lasting objects, and collections would only traverse them.
     gc.set_threshold(_GC_THRESHOLD)
     exit_code: object = None

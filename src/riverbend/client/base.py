@@ -12,6 +12,7 @@ from typing import Literal, Self
 
 from riverbend.client import models
 from riverbend.client.affordability import RunCost, RunPricing, convert_to_date, has_expired
+from riverbend.client.renewal import load_credentials
 from riverbend.model.request_file import RequestDraft, parse_dataset_names
 from riverbend.model.statistic import check_count
 from riverbend.protocol import calls, hub_calls
@@ -31,7 +32,7 @@ from riverbend.system.futures import discard_outcome
 from riverbend.system.text import quote_value
 from riverbend.transport.endpoint import DEFAULT_PING_DELAY_SECONDS, Endpoint
 from riverbend.transport.group import DEFAULT_HEDGE_SECONDS, GroupClient
-from riverbend.transport.identity import Credentials, Role
+from riverbend.transport.identity import Role
 
 # A waiting call is hedged this long after its reply was due.
 WAIT_MARGIN_SECONDS = 0.5
@@ -77,10 +78,10 @@ class BaseClient:
     ) -> None:
         check_timeout(timeout_seconds)
         self.profile = load_config(profile, Profile)
-        self.credentials = Credentials(self.profile)
+        self.credentials = load_credentials(self.profile)
         identity = self.credentials.identity
         self.name, self.role, self.group = identity.name, identity.role, identity.group
-        self.credentials.revocations.check_identity(identity)
+        self.credentials.check_own_identity()
         self._timeout_seconds = timeout_seconds
         hub_addresses, owner_addresses = self.profile.hub_addresses, self.profile.owner_addresses
         if address and owner_addresses and address not in hub_addresses:

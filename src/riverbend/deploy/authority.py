@@ -33,25 +33,38 @@ from riverbend.deploy.revocation_file import (
     build_key_entry,
     build_limit_entry,
 )
-from riverbend.system.configuration import HUB_GROUP, IdentityFiles
+from riverbend.system.configuration import CONSORTIUM_GROUP, HUB_GROUP, IdentityFiles
 from riverbend.system.errors import ConflictError, InvalidRequestError, NotFoundError
 from riverbend.system.files import lock_path, read_file, replace_file, sync_path
+from riverbend.system.text import MEMBER_NAME_PATTERN
+from riverbend.transport.delegation import (
+    ISSUER_ROLE,
+    format_expiry_subject,
+    format_reinstatement_subject,
+    get_issuer_name,
+)
 from riverbend.transport.identity import (
     ROLES,
     SERIAL_RANDOM_BIT_COUNT,
     Identity,
     RevocationList,
+    encode_private_key,
     format_rotation_subject,
     load_certificate,
     read_identity,
     read_issue_number,
 )
 
-CONSORTIUM_GROUP = "consortium"
+CERTIFIED_ROLES = (*ROLES, ISSUER_ROLE)
 NODE_ROLES = ("hub", "owner")
 DEFAULT_VALIDITY_DAYS = 730
 
-_FIXED_GROUPS = {"hub": HUB_GROUP, "researcher": CONSORTIUM_GROUP, "admin": CONSORTIUM_GROUP}
+_FIXED_GROUPS = {
+    "hub": HUB_GROUP,
+    "researcher": CONSORTIUM_GROUP,
+    "admin": CONSORTIUM_GROUP,
+    ISSUER_ROLE: CONSORTIUM_GROUP,
+}
 _NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9._-]{0,63}")
 _CERTIFICATE_PATTERN = re.compile(
     rb"(?m)-----BEGIN CERTIFICATE-----[^-]*-----END CERTIFICATE-----\r?$"
@@ -60,6 +73,7 @@ _ROOT_VALIDITY = datetime.timedelta(days=20 * 365)
 _PEM = serialization.Encoding.PEM
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
+_read_identity = functools.partial(read_identity, roles=CERTIFIED_ROLES)
 
 
 class Subject(msgspec.Struct, frozen=True):
@@ -72,8 +86,8 @@ class Subject(msgspec.Struct, frozen=True):
 
 def create_subject(name: str, role: str, group: str = "") -> Subject:
     """Validate a subject. group may be empty for a role that has only one possible group."""
-    if role not in ROLES:
-        raise InvalidRequestError(f"role {role!r} is not one of {', '.join(ROLES)}")
+    if role not in CERTIFIED_ROLES:
+        raise InvalidRequestError(f"role {role!r} is not one of {', '.join(CERTIFIED_ROLES)}")
     fixed_group = _FIXED_GROUPS.get(role)
     group = group or fixed_group or ""
     if fixed_group and group != fixed_group:
@@ -156,7 +170,7 @@ def create_signing_request(subject: Subject, output_directory: Path) -> Path:
         key_path = _prepare_key_path(subject, output_directory)
         # NAME.key is written last, so that an interrupted command can be repeated.
         replace_file(request_path, builder.sign(private_key, None).public_bytes(_PEM))
-        write_private_file(key_path, _encode_private_key(private_key))
+        write_private_file(key_path, encode_private_key(private_key))
     for path in (*output_directory.glob(f"{subject.name}.*key"), output_directory):
         sync_path(path)
     return request_path
@@ -187,9 +201,6 @@ class CertificateAuthority:
         self._private_key = load_private_key(self.directory / "ca.key")
         self._revocation_file = RevocationFile(self.directory, self._certificate, self._private_key)
         self.revocation_list_path = self._revocation_file.path
-        self._key_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(
-            self._private_key.public_key()
-        )
 
     @classmethod
     def create(cls, directory: Path, name: str = "Riverbend consortium CA") -> Self:
@@ -206,7 +217,7 @@ class CertificateAuthority:
                 record_directory.mkdir()
             if not key_path.exists():
                 check_file_is_new(directory / "ca.pem")
-                write_private_file(key_path, _encode_private_key(Ed25519PrivateKey.generate()))
+                write_private_file(key_path, encode_private_key(Ed25519PrivateKey.generate()))
             sync_path(key_path)
             certificate = _create_root_certificate(name, load_private_key(key_path))
             write_certificate(directory / "ca.pem", certificate)
@@ -223,7 +234,7 @@ class CertificateAuthority:
         output_directory = output_directory.absolute()
         private_key = Ed25519PrivateKey.generate()
         key_path = _prepare_key_path(subject, output_directory)
-        write_private_file(key_path, _encode_private_key(private_key))
+        write_private_file(key_path, encode_private_key(private_key))
         certificate = self._issue_certificate(
             subject, private_key.public_key(), DEFAULT_VALIDITY_DAYS
         )
@@ -317,11 +328,17 @@ class CertificateAuthority:
             names, subjects = (*names, *member_names), [*subjects, f"O={group}"]
         additions, issue_limit = [], revocations.compute_next_limit()
         issue_limits = {} if keep_newest_key else dict.fromkeys(subjects, issue_limit)
-        has_replaced_key = False
+        has_replaced_key, login_names = False, set(filter(get_issuer_name, names))
         for name in dict.fromkeys(names):
-            issued = list(map(read_identity, self.list_certificates(name)))
+            if name in login_names:
+                self._check_login_name(name)
+                continue
+            issued = list(map(_read_identity, self.list_certificates(name)))
             if not issued:
                 raise NotFoundError(f"no certificate was issued to {name!r}")
+            if keep_newest_key and issued[0].role == ISSUER_ROLE:
+                # Only the issuer's issue number tells the certificates of its two keys apart.
+                raise ConflictError(f"revoke the issuer {name!r} whole, and then sign its new key")
             kept_key = _get_newest_key(issued) if keep_newest_key else None
             revoked = [item for item in issued if item.public_key != kept_key]
             has_replaced_key |= bool(revoked)
@@ -339,7 +356,7 @@ class CertificateAuthority:
                 f"no replaced key of {group or ', '.join(names)!r} is recorded; sign a new key "
                 "with --new-key first"
             )
-        certificate_count = len(additions)
+        certificate_count = len(additions) + (0 if keep_newest_key else len(login_names))
         if issue_limits:
             additions.append(build_limit_entry(issue_limits))
         if additions:
@@ -351,6 +368,31 @@ class CertificateAuthority:
         """Add a hub generation's random id, which shows that hub that the list is current."""
         if f"{generation:x}" not in self._revocation_file.read_current_revocations().serial_numbers:
             self._revocation_file.append_entries([build_generation_entry(generation)])
+
+    @_hold_lock
+    def reinstate_login(self, name: str) -> int:
+        """Lift the revocation of USER@ISSUER, and return the Unix time of this reinstatement.
+
+        Her certificates that have expired by then stay revoked, and the others become valid.
+        """
+        self._check_login_name(name)
+        revocations = self._revocation_file.read_current_revocations()
+        if not revocations.is_login_revoked(name):
+            raise ConflictError(f"{name!r} is not revoked")
+        limit = revocations.compute_next_limit()
+        reinstated_at = int(datetime.datetime.now(datetime.UTC).timestamp())
+        issue_limits = {
+            format_reinstatement_subject(name): limit,
+            format_expiry_subject(name, limit): reinstated_at,
+        }
+        self._revocation_file.append_entries([build_limit_entry(issue_limits)])
+        return reinstated_at
+
+    def _check_login_name(self, name: str) -> None:
+        """The authority has no record of logins, only of their issuers."""
+        roles = {get_subject(item).role for item in self.list_certificates(get_issuer_name(name))}
+        if roles != {ISSUER_ROLE} or not MEMBER_NAME_PATTERN.fullmatch(name):
+            raise NotFoundError(f"{name!r} is not a lowercase USER@ISSUER of a certified issuer")
 
     @_hold_lock
     def recover_revocations(self, published_pem: bytes) -> int:
@@ -371,7 +413,7 @@ class CertificateAuthority:
         revocations = self._revocation_file.read_revocations()
         names = sorted(path.stem for path in (self.directory / "issued").glob("*.pem"))
         certificates = [item for name in names for item in self.list_certificates(name)[-1:]]
-        return [(item, revocations.is_revoked(read_identity(item))) for item in certificates]
+        return [(item, revocations.is_revoked(_read_identity(item))) for item in certificates]
 
     def _get_record_path(self, name: str) -> Path:
         return self.directory / "issued" / f"{name}.pem"
@@ -381,7 +423,7 @@ class CertificateAuthority:
     ) -> None:
         revocations = self._revocation_file.read_current_revocations()
         for item in (*self.list_certificates(name), *unrecorded):
-            if item.public_key() == public_key and revocations.is_revoked(read_identity(item)):
+            if item.public_key() == public_key and revocations.is_revoked(_read_identity(item)):
                 raise ConflictError(f"this key of {name!r} is revoked; request a new one")
 
     def _issue_certificate(
@@ -395,24 +437,13 @@ class CertificateAuthority:
             raise InvalidRequestError(
                 f"validity_days is {validity_days}; it must be 1 to {_ROOT_VALIDITY.days}"
             )
-        usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
-        if subject.role in NODE_ROLES:
-            usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
         validity = datetime.timedelta(days=validity_days)
         counter = self._revocation_file.read_current_revocations().get_counter()
         # A renewal keeps its number, so it escapes no revocation, even one that the list lacks.
         issue_number = read_issue_number(renewed.serial_number) if renewed else counter
-        certificate = (
-            _start_certificate(
-                _encode_subject(subject), self._certificate.subject, public_key, validity
-            )
-            .serial_number(_create_serial_number(issue_number))
-            .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
-            .add_extension(_create_key_usage(is_authority=False), critical=True)
-            .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
-            .add_extension(self._key_identifier, critical=False)
-            .sign(self._private_key, None)
-        )
+        certificate = build_member_certificate(
+            subject, public_key, self._certificate, validity, issue_number
+        ).sign(self._private_key, None)
         # Only a recorded certificate can be revoked, so the record must be durable first.
         issued = self.list_certificates(subject.name)
         # A renewal does not make its key the newest.
@@ -423,6 +454,29 @@ class CertificateAuthority:
         record = b"".join(item.public_bytes(_PEM) for item in issued)
         replace_file(self._get_record_path(subject.name), record)
         return certificate
+
+
+def build_member_certificate(
+    subject: Subject,
+    public_key: Ed25519PublicKey,
+    issuer: x509.Certificate,
+    validity: datetime.timedelta,
+    issue_number: int,
+) -> x509.CertificateBuilder:
+    """Return a certificate that only lacks the signature of issuer's key."""
+    usages, issuer_key = [ExtendedKeyUsageOID.CLIENT_AUTH], issuer.public_key()
+    if subject.role in NODE_ROLES:
+        usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
+    assert isinstance(issuer_key, Ed25519PublicKey)
+    key_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key)
+    return (
+        _start_certificate(_encode_subject(subject), issuer.subject, public_key, validity)
+        .serial_number(_create_serial_number(issue_number))
+        .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+        .add_extension(_create_key_usage(is_authority=False), critical=True)
+        .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+        .add_extension(key_identifier, critical=False)
+    )
 
 
 def _get_newest_key(issued: list[Identity]) -> bytes:
@@ -470,14 +524,8 @@ def _prepare_key_path(subject: Subject, output_directory: Path) -> Path:
     partial_key_path = get_partial_key_path(private_key_path)
     # An existing partial key outlives a key rotation, because it opens the earlier results.
     if subject.role == "researcher" and not partial_key_path.exists():
-        write_private_file(partial_key_path, _encode_private_key(X25519PrivateKey.generate()))
+        write_private_file(partial_key_path, encode_private_key(X25519PrivateKey.generate()))
     return private_key_path
-
-
-def _encode_private_key(private_key: Ed25519PrivateKey | X25519PrivateKey) -> bytes:
-    return private_key.private_bytes(
-        _PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
-    )
 
 
 def _encode_subject(subject: Subject) -> x509.Name:

@@ -136,7 +136,12 @@ def _reissue_limits(
     for block in split_revocation_lists(published.encoded):
         lost = read_revocations(block.public_bytes(_PEM))
         recent = read_revocations(own.encoded, own.serial_numbers - lost.serial_numbers)
-        limits = {subject: limit for subject, limit in recent.issue_limits.items() if limit}
+        # A reinstatement keeps its number, so that it cannot lift a revocation that was lost.
+        limits = {
+            subject: limit
+            for subject, limit in recent.issue_limits.items()
+            if limit and subject.startswith(("CN=", "O="))
+        }
         is_lost = not lost.serial_numbers <= own.serial_numbers
         if is_lost and any(limit <= lost.get_counter() for limit in limits.values()):
             issue_limits.update(limits)

@@ -14,7 +14,6 @@ CREATE TABLE comments (
 );
 CREATE INDEX comments_by_request ON comments (request, received_at);
 CREATE INDEX comments_by_confirmation ON comments (confirmation_number);
-CREATE INDEX runners_by_name ON runners (name);
 """
 TABLES = (
     """

@@ -13,6 +13,9 @@ from riverbend.system.errors import InvalidRequestError
 from riverbend.system.toml_files import read_toml_file
 
 HUB_GROUP = "hub"
+CONSORTIUM_GROUP = "consortium"
+# What `riverbend login` writes, and commands read, by default.
+LOGIN_PROFILE_PATH = Path("~/.riverbend/profile.toml")
 
 
 def get_node_role(group: str) -> Literal["hub", "owner"]:
@@ -128,6 +131,8 @@ class Profile(IdentityFiles, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     partial_key: str = ""
     # For a researcher's copies of her results. The default is NAME.results, beside partial_key.
     result_directory: str = ""
+    # The issuer that renews the certificate, if `riverbend login` wrote this profile.
+    login_url: str = ""
     proxy: str = ""
 
 
@@ -141,6 +146,7 @@ _PATH_FIELDS = (
     "witness_directory",
     "trace_directory",
 )
+_Files = TypeVar("_Files", bound=IdentityFiles)
 ConfigType = TypeVar("ConfigType", NodeConfig, Profile)
 
 
@@ -148,10 +154,14 @@ def load_config(path: str | os.PathLike[str], config_type: type[ConfigType]) -> 
     """Read a TOML file as config_type, with every path made absolute."""
     file_path = Path(path).expanduser().absolute()
     description = "profile" if config_type is Profile else "node configuration"
-    config = read_toml_file(file_path, config_type, description)
+    return resolve_paths(read_toml_file(file_path, config_type, description), file_path.parent)
+
+
+def resolve_paths(config: _Files, directory: Path, *other_fields: str) -> _Files:
+    """Return config with its path fields, and other_fields, resolved against directory."""
     absolute_paths = {
-        field: os.path.normpath(file_path.parent / getattr(config, field))
-        for field in _PATH_FIELDS
+        field: os.path.normpath(directory / getattr(config, field))
+        for field in (*_PATH_FIELDS, *other_fields)
         if getattr(config, field, "")
     }
     return msgspec.structs.replace(config, **absolute_paths)

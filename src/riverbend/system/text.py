@@ -40,7 +40,8 @@ _FORMULA_PATTERN = re.compile(
     rf'\A(?=[\t\r\n]|\s*{_FORMULA_START})|(?<=[;\t\n])(?=(?:[^\S\t\n]|")*{_FORMULA_START})'
 )
 _MAX_QUOTED_LENGTH = 60
-MEMBER_NAME_PATTERN = re.compile(r"[a-z0-9][a-z0-9._-]{0,63}")
+# Only the names of single sign-on have the part from "@".
+MEMBER_NAME_PATTERN = re.compile(r"(?=.{1,64}\Z)[a-z0-9][a-z0-9._-]*(@[a-z0-9][a-z0-9._-]*)?")
 
 
 def check_visible_text(text: str, name: str, *, multiline: bool = False) -> None:

@@ -1,6 +1,7 @@
 """Verification that every dataset of a request has approved its exact hash."""
 
 import functools
+import math
 
 from riverbend.protocol.documents import (
     DecisionDocument,
@@ -14,10 +15,13 @@ from riverbend.protocol.documents import (
 from riverbend.protocol.encoding import Signed, decode
 from riverbend.protocol.ledger import IntegrationEntry
 from riverbend.system.errors import PermissionDeniedError
-from riverbend.transport.identity import Credentials, Identity, Verifier
+from riverbend.transport.delegation import get_issuer_name
+from riverbend.transport.identity import Credentials, DocumentKind, Identity, Verifier
 
 # A worker gets a run for each part of its scan, and again to seal it.
 _MAX_VERIFIED_RUN_COUNT = 256
+# A login's certificate lasts hours, and a run that it signed may be resumed all its budget year.
+_LOGIN_RUN_GRACE_SECONDS = 366 * 86_400
 
 
 def verify_integration(verifier: Verifier, integration: IntegrationEntry) -> RequestDocument:
@@ -40,10 +44,26 @@ def verify_integration(verifier: Verifier, integration: IntegrationEntry) -> Req
     return request
 
 
+def verify_own_document(
+    credentials: Credentials, caller: Identity, kind: DocumentKind, signed: Signed
+) -> Identity:
+    """Return the signer, if that is caller or another unrevoked certificate of her login name.
+
+    A renewal or another login may lie between the signature and the call.
+    """
+    signer = credentials.verifier.verify(kind, signed)
+    if signer != caller:
+        if signer.name != caller.name or not get_issuer_name(caller.name):
+            raise PermissionDeniedError(f"{caller.name} cannot submit another member's {kind}")
+        credentials.revocations.check_identity(signer, grace_seconds=math.inf)
+    return signer
+
+
 def verify_run(credentials: Credentials, signed: Signed) -> tuple[RunDocument, Identity]:
     """Return a run and its signer, if its researcher signed it with a valid certificate."""
     signer = _verify_run_signature(credentials.verifier, signed)
-    credentials.revocations.check_identity(signer)
+    grace_seconds = _LOGIN_RUN_GRACE_SECONDS if get_issuer_name(signer.name) else 0
+    credentials.revocations.check_identity(signer, grace_seconds)
     run = decode(signed.payload, RunDocument)
     if signer.name != run.researcher:
         raise PermissionDeniedError(f"{signer.name} signed a run in another's name")

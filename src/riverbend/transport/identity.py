@@ -1,7 +1,8 @@
 """Certificates as identities, TLS contexts and document signatures.
 
-A certificate is signed directly by the consortium CA. Its subject names the member (CN), the role
-(OU) and the group (O). One Ed25519 key signs both TLS handshakes and documents; the context prefix
+A certificate is signed by the consortium CA, or as in delegation.py. Its subject names the member
+(CN), the role (OU) and the group (O).
+One Ed25519 key signs both TLS handshakes and documents; the context prefix
 keeps a signature for one kind of document from being valid for another, or for a handshake.
 """
 
@@ -9,11 +10,12 @@ import functools
 import hashlib
 import itertools
 import logging
+import math
 import re
 import time
 from collections.abc import Container
 from pathlib import Path
-from typing import Literal, get_args
+from typing import Literal, cast, get_args
 
 import msgspec
 from cryptography import x509
@@ -21,6 +23,7 @@ from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat import asn1
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.x509.oid import NameOID
 from nacl.exceptions import CryptoError
 from nacl.signing import VerifyKey
@@ -28,9 +31,11 @@ from OpenSSL import SSL
 
 from riverbend.protocol.encoding import Signed
 from riverbend.protocol.merkle import compute_root
-from riverbend.system.configuration import IdentityFiles
+from riverbend.system.configuration import CONSORTIUM_GROUP, IdentityFiles
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, RiverbendError
 from riverbend.system.files import lock_path, read_file, replace_file
+from riverbend.system.text import MEMBER_NAME_PATTERN
+from riverbend.transport import delegation
 from riverbend.transport.tls import create_context, decline_unneeded_handshakes
 
 Role = Literal["hub", "owner", "data_owner", "operator", "researcher", "admin"]
@@ -73,7 +78,9 @@ _CERTIFICATE_ERRORS = (
     TypeError,
     InvalidSignature,
     UnsupportedAlgorithm,
+    x509.DuplicateExtension,
     x509.InvalidVersion,
+    x509.UnsupportedGeneralNameType,
 )
 _LIST_PATTERN = re.compile(rb"-----BEGIN X509 CRL-----[^-]*-----END X509 CRL-----")
 # An entry's extension with the issue_limits of RevocationList, as a JSON object in a UTF8String.
@@ -83,6 +90,8 @@ SERIAL_RANDOM_BIT_COUNT = 64
 # An issue number is the value of the authority's revocation counter when it signed the key. Release
 # 0.3 used Unix nanoseconds, so the counter starts above all of those.
 _FIRST_COUNTER_VALUE = 2**63
+# Every signed document holds a certificate. A login's, with the longest names, is under half this.
+MAX_CERTIFICATE_BYTES = 4096
 _logger = logging.getLogger(__name__)
 
 
@@ -105,16 +114,23 @@ def load_certificate(path: Path) -> x509.Certificate:
         raise InvalidRequestError(f"{path} is not a PEM certificate") from None
 
 
-def read_identity(certificate: x509.Certificate) -> Identity:
+def encode_private_key(private_key: Ed25519PrivateKey | X25519PrivateKey) -> bytes:
+    """Return an unencrypted PEM private key."""
+    return private_key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+
+
+def read_identity(certificate: x509.Certificate, roles: Container[str] = ROLES) -> Identity:
     """Return the identity in a certificate whose issuer the caller has already verified."""
     subject = {attribute.oid: str(attribute.value) for attribute in certificate.subject}
     role = subject.get(NameOID.ORGANIZATIONAL_UNIT_NAME)
     public_key = certificate.public_key()
-    if role not in ROLES or not isinstance(public_key, Ed25519PublicKey):
+    if role not in roles or not isinstance(public_key, Ed25519PublicKey):
         raise PermissionDeniedError("the certificate lacks a Riverbend role or an Ed25519 key")
     return Identity(
         name=subject.get(NameOID.COMMON_NAME, ""),
-        role=role,
+        role=cast(Role, role),
         group=subject.get(NameOID.ORGANIZATION_NAME, ""),
         public_key=public_key.public_bytes_raw(),
         serial_number=f"{certificate.serial_number:x}",
@@ -146,6 +162,9 @@ class RevocationList(msgspec.Struct, frozen=True):
         limit = self.get_issue_limit(identity.name, identity.group, identity.public_key)
         if limit and read_issue_number(int(identity.serial_number, 16)) < limit:
             return True
+        if "@" in identity.name and identity.expires_at <= self.get_reinstated_at(identity.name):
+            # A login's runs outlast its certificate, and must stay revoked.
+            return True
         has_revoked_key = identity.public_key in self.public_keys
         return has_revoked_key or identity.serial_number in self.serial_numbers
 
@@ -153,6 +172,10 @@ class RevocationList(msgspec.Struct, frozen=True):
         """Return the lowest issue number that is not revoked for a member's key."""
         limits = self.issue_limits
         limit = max(limits.get(f"CN={name}", 0), limits.get(f"O={group}", 0))
+        if issuer_name := delegation.get_issuer_name(name):
+            # A login's certificate has the issue number of its issuer, and is revoked with it.
+            limit = max(limits.get(f"CN={issuer_name}", 0), limits.get(f"O={group}", 0))
+            return 2**64 if self.is_login_revoked(name) else limit
         if f"CN={name}" not in limits:
             return limit
         # The latest rotation names the valid key, whatever the earlier ones say.
@@ -160,6 +183,16 @@ class RevocationList(msgspec.Struct, frozen=True):
         prefix = format_rotation_subject(name, b"")
         rotation_limits = [value for key, value in limits.items() if key.startswith(prefix)]
         return max([limit, *(value for value in rotation_limits if value > own_limit)])
+
+    def is_login_revoked(self, name: str) -> bool:
+        """Return whether all certificates of USER@ISSUER are revoked, future ones included."""
+        reinstatement = self.issue_limits.get(delegation.format_reinstatement_subject(name), 0)
+        return self.issue_limits.get(f"CN={name}", 0) > reinstatement
+
+    def get_reinstated_at(self, name: str) -> int:
+        """Return the Unix time of the latest reinstatement of USER@ISSUER, or 0."""
+        reinstatement = self.issue_limits.get(delegation.format_reinstatement_subject(name), 0)
+        return self.issue_limits.get(delegation.format_expiry_subject(name, reinstatement), 0)
 
     def get_counter(self) -> int:
         """Return the issue number of a key that is signed now. Each revocation increases it."""
@@ -200,13 +233,13 @@ class RevocationList(msgspec.Struct, frozen=True):
         limits = _merge_issue_limits([self.issue_limits, other.issue_limits])
         return RevocationList(len(serial_numbers), serial_numbers, encoded, 2, public_keys, limits)
 
-    def check_identity(self, identity: Identity) -> None:
+    def check_identity(self, identity: Identity, grace_seconds: float = 0) -> None:
         """Raise PermissionDeniedError if the identity's certificate is revoked or has expired."""
         if self.is_revoked(identity):
             raise PermissionDeniedError(
                 f"the certificate of {identity.name} is revoked", is_certificate_invalid=True
             )
-        if identity.expires_at < time.time():
+        if identity.expires_at + grace_seconds < time.time():
             raise PermissionDeniedError(
                 f"the certificate of {identity.name} has expired", is_certificate_invalid=True
             )
@@ -284,6 +317,25 @@ def check_signature(kind: DocumentKind, signed: Signed, signer: Identity) -> Non
         raise PermissionDeniedError(f"the signature of the {kind} is invalid") from None
 
 
+def _identify_delegated(certificate: x509.Certificate, issuer: x509.Certificate) -> Identity:
+    """Return the identity in certificate, if it is within the powers of the verified issuer."""
+    issuer_name = read_identity(issuer, [delegation.ISSUER_ROLE]).name
+    certificate.verify_directly_issued_by(issuer)
+    identity = read_identity(certificate)
+    if (
+        (identity.role, identity.group) != ("researcher", CONSORTIUM_GROUP)
+        or not MEMBER_NAME_PATTERN.fullmatch(identity.name)
+        or delegation.get_issuer_name(identity.name) != issuer_name
+        or read_issue_number(certificate.serial_number) != read_issue_number(issuer.serial_number)
+        or certificate.not_valid_after_utc > issuer.not_valid_after_utc
+    ):
+        raise PermissionDeniedError(
+            f"the issuer {issuer_name} can certify only researchers named USER@{issuer_name}, "
+            "with its own issue number and within its own validity"
+        )
+    return identity
+
+
 class Verifier:
     """Checks certificates and signatures against the CA certificate alone."""
 
@@ -296,8 +348,15 @@ class Verifier:
         return _load_verifier, (self._ca_certificate.public_bytes(serialization.Encoding.PEM),)
 
     def _identify(self, certificate_der: bytes) -> Identity:
+        if (byte_count := len(certificate_der)) > MAX_CERTIFICATE_BYTES:
+            raise PermissionDeniedError(
+                f"the certificate has {byte_count} bytes, and the limit is {MAX_CERTIFICATE_BYTES}"
+            )
         try:
             certificate = x509.load_der_x509_certificate(certificate_der)
+            if issuer := delegation.find_issuer_certificate(certificate):
+                issuer.verify_directly_issued_by(self._ca_certificate)
+                return _identify_delegated(certificate, issuer)
             certificate.verify_directly_issued_by(self._ca_certificate)
             return read_identity(certificate)
         except _CERTIFICATE_ERRORS:
@@ -334,6 +393,9 @@ class Credentials:
     data directory does not affect it.
     """
 
+    # The Unix time from which a connection needs a renewed certificate.
+    renewal_time = math.inf
+
     def __init__(self, files: IdentityFiles) -> None:
         self._files = files
         self.revocation_path = Path(files.certificate).with_suffix(".crl")
@@ -344,6 +406,13 @@ class Credentials:
     def revocations(self) -> RevocationList:
         """The certificates that are refused, as callers and as servers."""
         return self._revocations
+
+    def check_own_identity(self) -> None:
+        """Raise PermissionDeniedError if no node would accept these credentials."""
+        self.revocations.check_identity(self.identity)
+
+    async def renew_certificate(self) -> None:
+        """Precedes each dial. Only the credentials of a login can renew themselves."""
 
     def adopt_revocations(self, revocations: RevocationList) -> None:
         """Enforce and store a verified list in addition to the current one."""
@@ -395,6 +464,7 @@ class Credentials:
         certificate = x509.load_der_x509_certificate(self.certificate)
         context = create_context(self._files.ca_certificate, certificate, self._private_key)
         if self.identity.role in NODE_ROLES:
+            delegation.accept_delegated_peers(context, self.verifier.identify)
             decline_unneeded_handshakes(
                 context, lambda digest: self._revocations.may_extend(digest)
             )

@@ -63,7 +63,7 @@ def find_environment_proxy(host: str, port: int) -> tuple[str, str] | None:
     url_text = os.environ[name] if "://" in os.environ[name] else "http://" + os.environ[name]
     with contextlib.suppress(InvalidRequestError):
         # A remote proxy would connect to its own loopback interface.
-        if _is_loopback(host) and not _is_loopback(parse_proxy(url_text).host):
+        if is_loopback(host) and not is_loopback(parse_proxy(url_text).host):
             return None
     return name, url_text
 
@@ -75,7 +75,8 @@ def _parse_ip_address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Addres
         return None
 
 
-def _is_loopback(host: str) -> bool:
+def is_loopback(host: str) -> bool:
+    """Return whether traffic to host stays on this machine."""
     ip_address = _parse_ip_address(host)
     return ip_address.is_loopback if ip_address else host == "localhost"
 

@@ -38,6 +38,7 @@ PROXY_ADVICE = (
 _ATTEMPT_DELAY_SECONDS, _HANDSHAKE_DELAY_SECONDS = 0.25, 1.5
 _ACCEPT_TIMEOUT_SECONDS = 30.0
 _HANDSHAKE_SECONDS_PER_ITERATION = 0.002
+_CLOCK_POLL_SECONDS = 1.0
 _BACKLOG = 4096
 # The descriptors that accepted connections leave for files and for dialed connections.
 _RESERVED_DESCRIPTOR_COUNT = 256
@@ -373,19 +374,13 @@ def is_external_dial(credentials: Credentials, group: str) -> bool:
     return group == HUB_GROUP and credentials.identity.role != "hub"
 
 
-async def dial(
+async def _connect_to_node(
     address: str,
     credentials: Credentials,
     group: str,
-    proxy: str = "",
-    choose_condition: ConditionChooser | None = None,
+    proxy: str,
+    choose_condition: ConditionChooser | None,
 ) -> Connection:
-    """Connect to a node of the given group, or raise UnavailableError.
-
-    A conditional handshake may also raise HandshakeDeclinedError. Without proxy, an external dial
-    that fails or is late also tries the environment's proxy. That comes second, because a proxy
-    for web traffic often refuses the hub's port.
-    """
     host, port = split_address(address)
     state = _Dial(host, port, credentials, group, choose_condition)
     try:
@@ -404,6 +399,38 @@ async def dial(
         route = " through the proxy" if proxy else ""
         message = f"cannot connect to {address}{route}: {_describe_error(error)}"
         raise UnavailableError(message) from None
+
+
+async def dial(
+    address: str,
+    credentials: Credentials,
+    group: str,
+    proxy: str = "",
+    choose_condition: ConditionChooser | None = None,
+) -> Connection:
+    """Connect to a node of the given group, or raise UnavailableError.
+
+    A conditional handshake may also raise HandshakeDeclinedError. Without proxy, an external dial
+    that fails or is late also tries the environment's proxy. That comes second, because a proxy
+    for web traffic often refuses the hub's port.
+    """
+    await credentials.renew_certificate()
+    renewal_time = credentials.renewal_time
+    connection = await _connect_to_node(address, credentials, group, proxy, choose_condition)
+    if renewal_time < math.inf:
+        loop = asyncio.get_running_loop()
+        loop.call_later(_CLOCK_POLL_SECONDS, _close_at_time, connection, renewal_time)
+    return connection
+
+
+def _close_at_time(connection: Connection, unix_time: float) -> None:
+    """Make the next call dial again. It polls, since no timer advances while a laptop sleeps."""
+    if connection.is_closed:
+        return
+    if (delay_seconds := min(unix_time - time.time(), _CLOCK_POLL_SECONDS)) > 0:
+        asyncio.get_running_loop().call_later(delay_seconds, _close_at_time, connection, unix_time)
+    else:
+        connection.close(UnavailableError("the connection's certificate is due for renewal"))
 
 
 async def attach_socket(

@@ -25,7 +25,8 @@ from riverbend.system.errors import (
     RiverbendError,
     UnavailableError,
 )
-from riverbend.transport.identity import Identity, Verifier
+from riverbend.transport.approvals import verify_own_document
+from riverbend.transport.identity import Credentials, Identity
 
 
 class CatalogApi:
@@ -35,13 +36,13 @@ class CatalogApi:
         self,
         link: ReplicaLink,
         store: BlobStore,
-        verifier: Verifier,
+        credentials: Credentials,
         requests: RequestCache,
         results: ResultReader,
     ) -> None:
         self._link = link
         self._store = store
-        self._verifier = verifier
+        self._credentials = credentials
         self._requests = requests
         self._results = results
 
@@ -71,8 +72,7 @@ class CatalogApi:
 
     async def publish_catalog(self, caller: Identity, call: PublishCatalog) -> None:
         """Answer PublishCatalog."""
-        if self._verifier.verify("catalog", call.catalog) != caller:
-            raise PermissionDeniedError(f"{caller.name} cannot submit another member's catalog")
+        verify_own_document(self._credentials, caller, "catalog", call.catalog)
         catalog = decode(call.catalog.payload, CatalogDocument)
         await self._link.check_caller(caller)
         request = (await self._requests.load_request(caller, catalog.request_id)).limits.request

@@ -40,6 +40,8 @@ from riverbend.protocol.documents import (
 from riverbend.protocol.encoding import Signed, decode, decode_union, encode
 from riverbend.system.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
 from riverbend.system.timers import Timer
+from riverbend.transport.approvals import verify_own_document
+from riverbend.transport.delegation import get_issuer_name
 from riverbend.transport.identity import ROLES, Credentials, DocumentKind, Identity, check_signature
 from riverbend.transport.rpc import Connection
 
@@ -109,7 +111,7 @@ class Gateway:
         register(uploads.UploadSlice, ["owner"], reports.add_slice)
         register(hub_calls.OpenSession, ["owner"], reports.open_session)
         register(hub_calls.ListReceipts, ["owner"], reports.list_receipts)
-        catalog_api = CatalogApi(link, store, credentials.verifier, requests, results)
+        catalog_api = CatalogApi(link, store, credentials, requests, results)
         register(catalogs.PublishCatalog, ["researcher"], catalog_api.publish_catalog)
         register(catalogs.GetCatalogRun, ROLES, catalog_api.get_run)
         store.register_calls(self._service)
@@ -128,15 +130,15 @@ class Gateway:
         call = decode_union(body, _PUBLIC_CALL) if caller.role == "researcher" else None
         delay_seconds = _NOTICE_INTERVAL_SECONDS
         if isinstance(call, hub_calls.SubmitRun):
-            _check_run(connection, call.run)
+            _check_run(self._credentials, connection, call.run)
             if not call.attempt_id:
                 # No call is older than its connection, so no earlier generation has refused it.
                 generation = self._link.get_generation_before(connection.creation_time)
                 body = encode(replace(call, attempt_id=hub_calls.Attempt(generation).encode_id()))
         elif isinstance(call, hub_calls.ResumeRun) and call.run:
-            _check_run(connection, call.run)
+            _check_run(self._credentials, connection, call.run)
         elif isinstance(call, hub_calls.SubmitRequest):
-            _check_request(connection, call.request)
+            _check_request(self._credentials, connection, call.request)
         elif isinstance(call, hub_calls.GetRunStatus) and call.wait:
             delay_seconds = call.wait_seconds
         task = self._service.dispatch(caller, connection, call_id, body)
@@ -213,23 +215,29 @@ def _needs_log(connection: Connection, body: bytes) -> bool:
     return type(decode_union(body, _PUBLIC_CALL)).__module__ in _LOG_CALL_MODULES
 
 
-def _check_signer(connection: Connection, kind: DocumentKind, signed: Signed, name: str) -> None:
+def _check_signer(
+    credentials: Credentials, connection: Connection, kind: DocumentKind, signed: Signed, name: str
+) -> None:
     """The handshake has verified the caller's certificate, so no certificate cache is needed."""
     caller = connection.peer
-    if signed.certificate != connection.peer_certificate or name != caller.name:
+    is_own_certificate = signed.certificate == connection.peer_certificate
+    if name != caller.name or not (is_own_certificate or get_issuer_name(name)):
         raise PermissionDeniedError(f"{caller.name} cannot submit another member's {kind}")
-    check_signature(kind, signed, caller)
+    if is_own_certificate:
+        check_signature(kind, signed, caller)
+    else:
+        verify_own_document(credentials, caller, kind, signed)
 
 
-def _check_run(connection: Connection, run: Signed) -> None:
+def _check_run(credentials: Credentials, connection: Connection, run: Signed) -> None:
     check_count(len(run.payload), "the run's byte count", MAX_RUN_BYTES)
     researcher = decode(run.payload, RunDocument).researcher
-    _check_signer(connection, "run", extract_signed_part(run), researcher)
+    _check_signer(credentials, connection, "run", extract_signed_part(run), researcher)
 
 
-def _check_request(connection: Connection, request: Signed) -> None:
+def _check_request(credentials: Credentials, connection: Connection, request: Signed) -> None:
     document = decode(request.payload, RequestDocument)
-    _check_signer(connection, "request", request, document.author)
+    _check_signer(credentials, connection, "request", request, document.author)
 
 
 def _validate_request(document: RequestDocument, payload: bytes) -> None:
