@@ -7,6 +7,7 @@ import pytest
 
 from riverbend.hub.deadline_exchange import DeadlineExchange
 from riverbend.hub.deadlines import Deadlines
+from riverbend.hub.state.commands import ShareDeadlines
 from tests.hub.harness import STORE, HubHarness
 from tests.hub.test_silence_monitor import admit_runs, loop
 
@@ -26,6 +27,8 @@ def test_late_admissions_start_exchanges_at_a_bounded_cost(
     async def track_late_runs():
         async def commit_command(command):
             request_times.append(loop.time())
+            is_backlog = run_count > 1000 and not is_replayed and len(request_times) > 1
+            assert command.is_for_leader == is_backlog
             exchange.handle_command(command)
 
         deadlines = Deadlines(hub.state, lambda: True, lambda: 10**6, b"")
@@ -65,3 +68,27 @@ def test_a_backlog_postpones_the_exchange_for_up_to_a_third_of_the_deadline(
         return loop.time() - start_time
 
     assert loop.run_until_complete(measure_delay()) == pytest.approx(expected_seconds, abs=0.01)
+
+
+@pytest.mark.parametrize("is_leader", [False, True])
+def test_only_the_leader_answers_the_request_of_a_large_backlog(loop, is_leader):
+    hub, commands = HubHarness().integrate(), []
+    (run,) = admit_runs(hub, 1)
+
+    async def commit_command(command):
+        commands.append(command)
+
+    async def handle_request():
+        deadlines = Deadlines(hub.state, lambda: is_leader, lambda: run.admitted_at, b"")
+        proposer = SimpleNamespace(
+            session=None, get_incarnation=lambda: 1, open_store=lambda: asyncio.sleep(0)
+        )
+        exchange = DeadlineExchange(deadlines, proposer, commit_command)
+        task = asyncio.create_task(exchange.exchange_times())
+        deadlines.track_run(run, is_replayed=False)
+        exchange.handle_command(ShareDeadlines(STORE, True, [], is_for_leader=True))
+        await asyncio.sleep(1)
+        task.cancel()
+
+    loop.run_until_complete(handle_request())
+    assert [len(command.remaining_milliseconds) for command in commands] == [1] * is_leader

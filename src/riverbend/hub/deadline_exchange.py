@@ -25,6 +25,8 @@ _REQUEST_INTERVAL_SECONDS = 1.0
 _BACKLOG_SECONDS_PER_RUN = 0.0005
 # Most backlogs end long before any deadline, so the request also waits this long for each.
 _DELAY_SECONDS_PER_RUN = 0.004
+# With more open runs, only the leader answers that request, since it applies admissions first.
+_MAX_SHARED_RUN_COUNT = 1000
 # Untimed runs wait this long for the other replicas' answers.
 _ANSWER_TIMEOUT_SECONDS = 0.5
 _POLL_SECONDS = 0.02
@@ -45,8 +47,10 @@ class DeadlineExchange:
         self._loop = asyncio.get_running_loop()
         self._has_work = asyncio.Event()
         self._needs_request = self._needs_answer = False
+        # False while only a large backlog has caused the due request.
+        self._needs_all_answers = False
         self._request_time = -math.inf
-        self._backlog_timer = Timer(self.request_times)
+        self._backlog_timer = Timer(self._request_backlog_times)
         deadlines.on_late_timer = self._handle_late_timer
 
     def _handle_late_timer(self, is_replayed: bool, slack_seconds: float) -> None:
@@ -55,14 +59,20 @@ class DeadlineExchange:
             self._request_time + run_count * _BACKLOG_SECONDS_PER_RUN,
             now + min(run_count * _DELAY_SECONDS_PER_RUN, slack_seconds),
         )
-        if is_replayed or due_time <= now:
+        if is_replayed:
             self.request_times()
+        elif due_time <= now:
+            self._request_backlog_times()
         else:
             self._backlog_timer.schedule_at(due_time)
 
-    def request_times(self) -> None:
+    def _request_backlog_times(self) -> None:
+        self.request_times(len(self._deadlines.expiry_times) <= _MAX_SHARED_RUN_COUNT)
+
+    def request_times(self, needs_all_answers: bool = True) -> None:
         """Ask the other replicas for their timers, because this one's may have started late."""
         self._needs_request = True
+        self._needs_all_answers |= needs_all_answers
         self._has_work.set()
 
     def handle_command(self, command: ShareDeadlines) -> None:
@@ -70,10 +80,11 @@ class DeadlineExchange:
         if not self._proposer.get_incarnation():
             # It may be replayed long after its proposal. This replica's own request follows.
             return
-        self._deadlines.shorten_times(command.remaining_milliseconds)
+        if not command.is_for_leader:
+            self._deadlines.shorten_times(command.remaining_milliseconds)
         if command.is_request and command.store == self._proposer.session:
             self._request_time = self._loop.time()
-        elif command.is_request:
+        elif command.is_request and (self._deadlines.is_leader() or not command.is_for_leader):
             self._needs_answer = True
             self._has_work.set()
 
@@ -105,13 +116,16 @@ class DeadlineExchange:
             self._deadlines.untimed_run_ids.clear()
         is_request = self._needs_request and age_seconds >= _REQUEST_INTERVAL_SECONDS
         if is_request or self._needs_answer:
+            is_for_leader = not (self._needs_answer or self._needs_all_answers)
             self._needs_answer = False
-            self._needs_request &= not is_request
-            times = self._deadlines.list_remaining_times()
+            if is_request:
+                self._needs_request = self._needs_all_answers = False
+            times = [] if is_for_leader else self._deadlines.list_remaining_times()
             try:
                 await self._commit_command(
-                    ShareDeadlines(self._proposer.session, is_request, times)
+                    ShareDeadlines(self._proposer.session, is_request, times, is_for_leader)
                 )
             except UnavailableError:
-                self._needs_request |= is_request
+                if is_request:
+                    self.request_times(not is_for_leader)
                 raise

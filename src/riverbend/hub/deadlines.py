@@ -54,7 +54,7 @@ class Deadlines:
         # The runs whose timer started with this process, and has not been corrected yet.
         self.untimed_run_ids: set[str] = set()
         self._state = state
-        self._is_leader = is_leader
+        self.is_leader = is_leader
         self._get_unix_milliseconds = get_unix_milliseconds
         self._clock_id = int.from_bytes(hashlib.sha256(clock_name).digest()[:7])
         # That of every tracked run.
@@ -169,7 +169,7 @@ class Deadlines:
         return [run_id for run_id in self._overdue_run_ids if self.expiry_times[run_id] <= due_time]
 
     def _check_runs(self) -> None:
-        if self.list_due_runs(0.0 if self._is_leader() else _FOLLOWER_DELAY_SECONDS):
+        if self.list_due_runs(0.0 if self.is_leader() else _FOLLOWER_DELAY_SECONDS):
             self.on_due()
         if self._overdue_run_ids:
             self._timer.schedule_after(_CHECK_INTERVAL_SECONDS)

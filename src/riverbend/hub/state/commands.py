@@ -212,6 +212,8 @@ class ShareDeadlines(FencedCommand, frozen=True):
     is_request: bool
     # (run sequence, milliseconds)
     remaining_milliseconds: list[tuple[Count, Count]]
+    # True for a request without times, which only the leader answers.
+    is_for_leader: bool = False
 
 
 class EndWaits(FencedCommand, frozen=True):
