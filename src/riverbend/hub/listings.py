@@ -19,6 +19,7 @@ from riverbend.protocol.closures import PENDING
 from riverbend.protocol.documents import RunDocument, get_owner
 from riverbend.protocol.encoding import Signed, decode, encode
 from riverbend.protocol.fits import is_counted_run
+from riverbend.system.caches import LruCache
 from riverbend.system.errors import (
     InvalidRequestError,
     NotFoundError,
@@ -28,6 +29,7 @@ from riverbend.system.errors import (
 from riverbend.system.text import quote_value
 from riverbend.transport.identity import Identity
 
+_MAX_WATCHER_COUNT = 8192
 # Replaces the table by what the hub can vouch for. It binds :uncertain_owners and :loss_positions.
 # A hospital enforces the renewal of approvals on runs itself, but only the hub can on catalogs.
 _KNOWN_DECISIONS = """
@@ -96,6 +98,8 @@ class Listings:
 
     def __init__(self, state: HubState) -> None:
         self._state = state
+        # By generation and name: the last sequence examined, and those of the name's requests.
+        self._own_sequences = LruCache[tuple[int, str], tuple[int, list[int]]](_MAX_WATCHER_COUNT)
 
     def find_request(self, caller: Identity, request_id: str) -> int:
         """Return the sequence of a request that the caller may see."""
@@ -177,7 +181,8 @@ class Listings:
         # This repeats the condition on own.state in a form that has an index.
         indexed_filter = _UNAPPROVED if call.decision in ("pending", "rejected", "revoked") else "1"
         if call.is_own:
-            indexed_filter += " AND sequence IN (SELECT request FROM runners WHERE name = :name)"
+            sequences = ", ".join(map(str, self._list_own_sequences(caller.name)))
+            indexed_filter += f" AND sequence IN ({sequences})"
         rows = self._query_known_decisions(
             "SELECT id, title, author, requests.state, epsilon, max_runs, run_count, dataset_count,"
             " (SELECT count(*) FROM decisions WHERE request = sequence AND state = 'approved'),"
@@ -201,6 +206,17 @@ class Listings:
             | {"last": before, "name": caller.name, "group": caller.group},
         )
         return [self._build_request_row(caller, row) for row in rows]
+
+    def _list_own_sequences(self, name: str) -> list[int]:
+        """Examine only new requests. An index by name would make a submission write many pages."""
+        store, generation = self._state.store, self._state.generations.current
+        cached = self._own_sequences.find_value((generation, name)) if generation else None
+        last_sequence, sequences = cached or (0, [])
+        query = "SELECT request FROM runners WHERE request > ? AND name = ?"
+        sequences = sequences + [item for (item,) in store.execute(query, (last_sequence, name))]
+        last_sequence = store.fetch_value("SELECT max(sequence) FROM requests") or 0
+        self._own_sequences.store_value((generation, name), (last_sequence, sequences))
+        return sequences
 
     def _build_request_row(self, caller: Identity, columns: Any) -> hub_calls.RequestRow:
         fields: tuple[Any, ...] = (*columns[:-2], *map(bool, columns[-2:]))
