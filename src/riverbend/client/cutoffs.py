@@ -6,7 +6,6 @@ from typing import TYPE_CHECKING, Literal
 
 import msgspec
 
-from riverbend.engine.reference.executor import ReferenceStatistic
 from riverbend.model.expressions import BOOLEAN, Constant, Expression, Operation, Operator
 from riverbend.model.release import CellTable, Component
 from riverbend.model.statistic import ParameterValue
@@ -49,6 +48,7 @@ def execute_count(
     plan: Plan, snapshot: "Snapshot", parameters: Mapping[str, ParameterValue], count: Aggregation
 ) -> int:
     """Return the total over all cells of count, which build_count made from a part of plan."""
+    from riverbend.engine.reference.executor import ReferenceStatistic
 
     release = msgspec.structs.replace(plan.release, tables=(count.table,))
     count_plan = msgspec.structs.replace(plan, aggregations=(count,), release=release)
