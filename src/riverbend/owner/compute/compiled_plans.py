@@ -1,9 +1,10 @@
 """The statistics that a worker has compiled, by code and snapshot. See docs/engine.md."""
 
+import functools
 import logging
 from collections.abc import Mapping
+from dataclasses import dataclass
 from pathlib import Path
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -17,7 +18,6 @@ from riverbend.model.statistic import ParameterDomain, decode_parameters, get_fi
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.plan_cache import MAX_PLAN_COUNT, PlannedStatistic
 from riverbend.owner.compute.worker_scans import call_within_planning_limits
-from riverbend.query.render.expression_sql import Parameters
 from riverbend.storage.array_groups import count_nominal_bytes
 from riverbend.storage.snapshot import Snapshot
 from riverbend.storage.thresholds import is_small_snapshot
@@ -38,11 +38,32 @@ _MAX_BATCH_VALUE_COUNT = 100_000
 _MAX_FILTERED_RATIO = 0.7
 
 
-class CompiledPlan(NamedTuple):
+@dataclass
+class CompiledPlan:
     """limits replace those of DuckDB."""
 
     statistic: CompiledStatistic
     limits: tasks.PlanLimits
+    domains: Mapping[str, ParameterDomain]
+
+    def plan_filtered_layout(self) -> tasks.FilteredPlan | None:
+        """Return the filtered layout, if any. Runs read it from the first call on."""
+        return self._filtered_plan
+
+    @functools.cached_property
+    def _filtered_plan(self) -> tasks.FilteredPlan | None:
+        compiled, domains, schema = self.statistic, self.domains, self.statistic.snapshot.schema
+        if is_small_snapshot(compiled.snapshot.manifest):
+            return None
+        arguments = compiled.plan, domains, schema, compiled.columns
+        choice = call_within_planning_limits(lambda: choose_layout(*arguments))
+        parameters = decode_parameters(domains, get_first_parameters(domains))
+        if not choice or choice.share > _MAX_FILTERED_RATIO * compiled.guess_row_share(parameters):
+            return None
+        compiled.layout_choice, layout = choice, choice.layout
+        seconds = compiled.estimate_segment_seconds(parameters, max(choice.share, MIN_SHARE))
+        byte_count = count_nominal_bytes([layout.create_group(schema)])
+        return tasks.FilteredPlan(layout.compute_id(), layout, seconds, byte_count)
 
 
 def reads_tiles(task: tasks.ComputePartials, snapshot: Snapshot) -> bool:
@@ -52,24 +73,6 @@ def reads_tiles(task: tasks.ComputePartials, snapshot: Snapshot) -> bool:
     """
     groups = list_chunk_groups(snapshot.schema)[: max(task.array_groups, default=-1) + 1]
     return bool(groups) and groups[-1].layout_number is not None
-
-
-def _plan_filtered_layout(
-    compiled: CompiledStatistic, domains: Mapping[str, ParameterDomain], parameters: Parameters
-) -> tasks.FilteredPlan | None:
-    """Give compiled a filtered layout, if a run with parameters is guessed to gain by it."""
-    schema = compiled.snapshot.schema
-    if is_small_snapshot(compiled.snapshot.manifest):
-        return None
-    arguments = compiled.plan, domains, schema, compiled.columns
-    choice = call_within_planning_limits(lambda: choose_layout(*arguments))
-    if not choice or choice.share > _MAX_FILTERED_RATIO * compiled.guess_row_share(parameters):
-        return None
-    compiled.layout_choice, layout = choice, choice.layout
-    share = max(choice.share, MIN_SHARE)
-    seconds = compiled.estimate_segment_seconds(parameters, share)
-    byte_count = count_nominal_bytes([layout.create_group(schema)])
-    return tasks.FilteredPlan(layout.compute_id(), layout, seconds, byte_count)
 
 
 class CompiledPlans:
@@ -117,6 +120,5 @@ class CompiledPlans:
             numbered_groups=tuple(groups.items()),
             max_part_count=max(len(snapshot.segments), 1),
             segment_seconds=segment_seconds,
-            filtered=_plan_filtered_layout(compiled, domains, parameters),
         )
-        return CompiledPlan(compiled, limits)
+        return CompiledPlan(compiled, limits, domains)

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 
 from riverbend.engine.memory import FULL_MEMORY_BYTES, keep_freed_memory
 from riverbend.engine.reference.executor import ReferenceStatistic
@@ -162,9 +163,10 @@ class _Worker:
                 statistic = self._get_plans(task).get_statistic(code)
             plans = self._compiled_plans[task.dataset]
             compiled = None if task.uses_duckdb else plans.find_plan(code, statistic)
-            if compiled:
-                bind_constants(compiled.statistic, statistic.code.statistic.parameters)
-            return (compiled or statistic).limits
+            if not compiled:
+                return statistic.limits
+            bind_constants(compiled.statistic, compiled.domains)
+            return replace(compiled.limits, filtered=compiled.plan_filtered_layout())
         memory_bytes = self._memory.limit_share(assignment.memory_bytes, self._chunks.mapped_bytes)
         if isinstance(task, tasks.ComputePass):
             return list(map(_encode_outcome, self._compute_pass(task.scans, memory_bytes)))
@@ -233,6 +235,9 @@ class _Worker:
                 )
             if is_compiled and not (compiled := compiled_plans.find_plan(code, statistic)):
                 raise tasks.NotCompiledError("this replica has not compiled the plan")
+            # A first run has no such chunks, and so does not wait for the choice of a layout.
+            if compiled and task.filtered_layout_id in self._chunks.mapped_numbers:
+                compiled.plan_filtered_layout()
             limits = (compiled or statistic).limits
             if compiled and limits.patient_seconds > task.patient_seconds:
                 raise tasks.NotCompiledError("this replica's kernels exceed patient_seconds")

@@ -218,19 +218,17 @@ class ArrayCache:
     def _count_bytes(self, keys: Iterable[ChunkKey]) -> int:
         return sum(count_nominal_bytes([self._groups[key[:2]][key[2]]]) for key in keys)
 
-    def evict_filtered_chunks(
-        self, byte_count: int, chunk_count: int, kept_keys: Collection[ChunkKey]
+    def add_filtered_chunk(
+        self, key: ChunkKey, group: ArrayGroup, chunk: SealedChunk, kept_keys: Collection[ChunkKey]
     ) -> None:
-        """Evict filtered layouts beside kept_keys, until that many more bytes and chunks fit."""
+        """Add a chunk at the padded end of its derivation, in place of others than kept_keys."""
         (spare_bytes, spare_count), keys = self.count_spare_capacity(), self.list_filtered_keys()
-        spare_bytes, spare_count = spare_bytes - self._count_bytes(keys), spare_count - len(keys)
-        for key in keys:
-            if key not in kept_keys and (spare_bytes < byte_count or spare_count < chunk_count):
-                spare_bytes, spare_count = spare_bytes + self._count_bytes([key]), spare_count + 1
-                self._evict_chunk(key)
-
-    def add_filtered_chunk(self, key: ChunkKey, group: ArrayGroup, chunk: SealedChunk) -> None:
-        """Add a chunk at the padded end of its derivation."""
+        spare_bytes -= self._count_bytes(keys) + count_nominal_bytes([group])
+        spare_count -= len(keys) + 1
+        for other in keys:
+            if other not in kept_keys and min(spare_bytes, spare_count) < 0:
+                spare_bytes, spare_count = spare_bytes + self._count_bytes([other]), spare_count + 1
+                self._evict_chunk(other)
         self._loads[key] = asyncio.get_running_loop().create_future()
         self._loads[key].set_result(chunk)
         self._set_group(key, group)

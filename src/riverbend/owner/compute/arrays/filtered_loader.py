@@ -85,10 +85,7 @@ class FilteredLoader:
         is_idle = now >= self._idle_time and not (self._is_suspended or cache.is_loading())
         if missing and is_idle and (not self._derivation or self._derivation.done()):
             kept_keys = {key for offer in selected for key in self._list_keys(offer)}
-            byte_count = sum(count_nominal_bytes([self._create_group(x)]) for x, _ in missing)
-            cache.evict_filtered_chunks(byte_count, len(missing), kept_keys)
-            self._derivation = asyncio.create_task(self._derive_chunks(iter(missing)))
-            loaded_keys = set(cache.list_filtered_keys())
+            self._derivation = asyncio.create_task(self._derive_chunks(iter(missing), kept_keys))
         ready = [key for key, x in offers.items() if loaded_keys.issuperset(self._list_keys(x))]
         # A snapshot has no spare capacity before its first SelectArrays.
         is_selected = all(map(cache.has_selection, {cache_id for cache_id, _ in offers}))
@@ -120,12 +117,14 @@ class FilteredLoader:
         manifest = self._snapshots.get_manifest(tasks.get_snapshot_id(offer.cache_id))
         return offer.layout.create_group(manifest.schema)
 
-    async def _derive_chunks(self, missing: Iterator[tuple[LayoutOffer, ChunkKey]]) -> None:
+    async def _derive_chunks(
+        self, missing: Iterator[tuple[LayoutOffer, ChunkKey]], kept_keys: set[ChunkKey]
+    ) -> None:
         async def derive_in_turn() -> None:
             for offer, key in missing:
                 try:
                     if (offer.cache_id, offer.layout_id) not in self._retry_times:
-                        await self._derive_chunk(offer, key)
+                        await self._derive_chunk(offer, key, kept_keys)
                 except Exception as error:
                     retry_time = time.monotonic() + _RETRY_SECONDS
                     self._retry_times[offer.cache_id, offer.layout_id] = retry_time
@@ -133,7 +132,9 @@ class FilteredLoader:
 
         await asyncio.gather(*(derive_in_turn() for _ in range(self._core_count)))
 
-    async def _derive_chunk(self, offer: LayoutOffer, key: ChunkKey) -> None:
+    async def _derive_chunk(
+        self, offer: LayoutOffer, key: ChunkKey, kept_keys: set[ChunkKey]
+    ) -> None:
         group, start_time = self._create_group(offer), time.monotonic()
         task = self._snapshots.describe_tiles(tasks.get_snapshot_id(key[0]), key[1], [group])
         task = replace(task, filtered_layout=offer.layout)
@@ -155,4 +156,4 @@ class FilteredLoader:
                 with contextlib.suppress(OSError):
                     duplicate.shutdown(socket.SHUT_RDWR)
         await asyncio.sleep(start_time + seconds - time.monotonic())
-        self._cache.add_filtered_chunk(key, group, chunk)
+        self._cache.add_filtered_chunk(key, group, chunk, kept_keys)

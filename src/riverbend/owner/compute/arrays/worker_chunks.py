@@ -31,6 +31,8 @@ class WorkerChunks:
     def __init__(self, config: NodeConfig, channel: socket.socket) -> None:
         # A nominal size.
         self.mapped_bytes = 0
+        # The third items of the mapped chunks' keys.
+        self.mapped_numbers: set[int] = set()
         self._config = config
         self._channel = channel
         self._padding = create_mapping_padding(config)
@@ -76,6 +78,7 @@ class WorkerChunks:
                 chunk = self._mapped_chunks[key] = self._map_chunk(key, descriptor)
                 groups[chunk.snapshot, key[1]].append(chunk.group)
             self._discard_changes([key])
+        self.mapped_numbers = {key[2] for key in self._mapped_chunks}
         self.mapped_bytes = count_nominal_bytes(item.group for item in self._mapped_chunks.values())
         return sum(map(count_nominal_bytes, groups.values()))
 
