@@ -62,8 +62,8 @@ If she adds at most s to any one worker through it, no draw of the round moves b
 
 | Case | Rule |
 |---|---|
-| A scan reaches its CPU limit or deadline | Its values are discarded if its noised times pass the limit, whether or not it was interrupted. Noise is positive, so every interrupted scan is among those. All workers then rebuild the plan. |
-| An interrupted worker would plan again within the round, which is far more than p | A worker has at most one part of a statistic in a round, unless the plan is compiled. A compiled pass binds all its parts before it reads a row. |
+| A scan reaches its CPU limit or deadline | Its values are discarded if its noised times pass the limit, whether or not it was interrupted. Noise is positive, so every interrupted scan is among those. |
+| An interrupt could leave a cache incomplete, whose repair would take far more than p | A compiled pass binds all its parts before it reads a row, and DuckDB keeps nothing between scans. So no worker plans again after an interrupt. |
 | An interrupted scan would omit its sealing | Sealing is outside X. |
 | The event loop sleeps whole milliseconds from its last event, the last worker's reply | A thread sleeps until the absolute time, so the wakeup does not show X modulo 1 ms. |
 | A draw at the lowest level for a CPU limit | The leader sees the noised time, so it charges the CPU times' share of the stake in full. |

@@ -63,7 +63,7 @@ def test_waits_do_not_raise_an_estimate_or_discard_a_result():
     work = hospital.submit_run(statistic, 0.02)
     hospital.run_for(30)
     assert hospital.get_wait(work) < math.inf
-    assert statistic.plan_generation == 0
+    assert all(part.batch.failures.min_cpu_seconds == 0 for part in hospital.list_parts())
     assert statistic.cost.seconds < 0.2
 
 

@@ -5,7 +5,6 @@ import random
 
 import pytest
 
-from tests.owner.test_worker_shares import NEEDS_WIDE_MARGINS
 from tests.simulation.hospital_model import (
     COMPILED_SECONDS,
     HospitalModel,
@@ -64,7 +63,8 @@ def test_burst_is_fast_after_bursts_with_a_slow_replica(slowdown):
 def test_slow_replica_is_used_when_it_is_the_only_one():
     hospital, statistics = create_used_hospital(0)
     hospital.slowdowns = dict.fromkeys(hospital.workers[:4], 30)
-    measure_burst(hospital, statistics)
+    for _ in range(2):
+        measure_burst(hospital, statistics)
     assert hospital.scheduler.queue.replicas["a"].slowdown > 2
     hospital.set_replicas("a")
     assert measure_wait(hospital, statistics[0], 0.03) < math.inf
@@ -120,9 +120,7 @@ def test_burst_is_fast_after_a_minute_in_which_every_replica_was_overloaded():
     assert measure_burst(hospital, statistics) < 8
 
 
-@pytest.mark.parametrize(
-    "patient_seconds", [COMPILED_SECONDS, pytest.param(0.00022, marks=NEEDS_WIDE_MARGINS)]
-)
+@pytest.mark.parametrize("patient_seconds", [COMPILED_SECONDS, 0.00022])
 def test_bursts_of_new_statistics_do_not_slow_later_bursts(patient_seconds):
     hospital = HospitalModel(0, 4)
     waits = [

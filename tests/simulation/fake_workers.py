@@ -54,6 +54,9 @@ class FakeWorker:
             if not reply.done():
                 reply.set_exception(UnavailableError("the worker exited"))
 
+    def flush(self):
+        pass
+
     def call(self, body):
         reply = self._process.create_future()
         self._replies = [*(item for item in self._replies if not item.done()), reply]

@@ -167,20 +167,20 @@ def test_slower_round_frees_its_replica_at_a_noised_time(replica):
     assert statistics.mean(first < second for first, second in pairs) < 0.53
 
 
-@pytest.mark.parametrize("excess_seconds", [-1e-9, 1e-9], ids=["finished", "interrupted"])
 @pytest.mark.parametrize("timeout_seconds", [0.05, 30], ids=["deadline", "CPU limit"])
-def test_lookup_tables_are_rebuilt_whether_or_not_a_late_scan_was_interrupted(
-    timeout_seconds, excess_seconds
-):
-    def start_run(seconds):
+def test_schedule_is_equal_whether_or_not_a_late_scan_was_interrupted(timeout_seconds):
+    def list_parts(seconds):
         hospital, statistic = HospitalModel(replica_names="a"), create_statistic(seconds=0.008)
-        hospital.submit_run(statistic, seconds, timeout_seconds=timeout_seconds)
+        work = hospital.submit_run(statistic, seconds, timeout_seconds=timeout_seconds)
         hospital.run_for(10)
-        return hospital, statistic
+        hospital.submit_run(statistic, 0.001)
+        hospital.run_for(10)
+        return hospital.get_wait(work), hospital.list_parts()
 
-    limit_seconds = min(start_run(0.001)[0].list_parts()[0].task.max_cpu_seconds, timeout_seconds)
-    hospital, statistic = start_run(limit_seconds + excess_seconds)
-    hospital.submit_run(statistic, 0.001)
-    hospital.run_for(10)
-    first, *_, last = hospital.list_parts()
-    assert (first.task.plan_generation, last.task.plan_generation) == (0, 1)
+    def list_times(seconds):
+        wait_seconds, parts = list_parts(seconds)
+        return [wait_seconds, *(part.start_time for part in parts)]
+
+    limit_seconds = min(list_parts(0.001)[1][0].task.max_cpu_seconds, timeout_seconds)
+    finished, interrupted = (list_times(limit_seconds + excess) for excess in (-1e-9, 1e-9))
+    assert finished == pytest.approx(interrupted) and finished[0] > 2 * limit_seconds

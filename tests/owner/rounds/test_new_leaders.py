@@ -43,6 +43,9 @@ class Worker:
     def __init__(self, durations):
         self._durations, self._end_time = iter(durations), 0.0
 
+    def flush(self):
+        pass
+
     def call(self, body):
         loop, task = asyncio.get_running_loop(), decode(body, tasks.Assignment).task
         self._end_time = max(self._end_time, get_time())

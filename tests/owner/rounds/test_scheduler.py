@@ -47,6 +47,7 @@ def list_worker_segments(batch, scan):
         (worker_index, morsel.segment_index)
         for part_index, worker_index in enumerate(scan.worker_indexes, task.part_index)
         for morsel in list_morsels(limits.segment_count, part_index, task.part_count)
+        if morsel.region == "light"
     ]
 
 
@@ -87,7 +88,8 @@ def test_random_traffic_ends_and_every_round_has_noise_for_its_layout(seed):
             assert batch.statistic.account is account
             count = len({parameters[run] for run in scan.task.runs})
             shift = count * batch.statistic.limits.patient_seconds
-            shifts.update(dict.fromkeys(list_worker_segments(batch, scan), shift))
+            for key in list_worker_segments(batch, scan):
+                shifts[key] += shift
         shift = max(shifts.values())
         spent_evidence = invert_noise_scale(shift, started.call.noise_scale)
         for scan in started.call.scans:
@@ -100,10 +102,6 @@ def test_random_traffic_ends_and_every_round_has_noise_for_its_layout(seed):
         for scan, charge in zip(measured, charges, strict=True):
             cpu_shift = shift * len(scan.worker_indexes)
             assert invert_noise_scale(cpu_shift, scan.measurement_scale) <= charge * (1 + 1e-9)
-        pairs = zip(started.batches, started.call.scans, strict=True)
-        uses = [(batch.statistic, index) for batch, scan in pairs for index in scan.worker_indexes]
-        uses = [item for item in uses if not item[0].limits.max_part_count]
-        assert len(uses) == len(set(uses))
 
 
 def test_splitting_runs_over_all_workers_does_not_add_up_their_sensitivities():
@@ -194,7 +192,8 @@ def test_scan_that_is_far_longer_than_expected_delays_others_only_briefly():
         hospital.run_for(0.1)
         works.append(hospital.submit_run(short, 0.002))
     hospital.run_for(30)
-    assert hospital.get_wait(long_work) < 15 and long.plan_generation > 0
+    assert hospital.get_wait(long_work) < 15
+    assert any(part.batch.failures.min_cpu_seconds for part in hospital.list_parts())
     waits = sorted(map(hospital.get_wait, works))
     assert waits[-1] < 1 and waits[85] < 0.05
 
@@ -316,8 +315,6 @@ def test_invalid_run_fails_alone():
     hospital.run_for(5)
     assert [n for n, work in enumerate(works) if hospital.get_wait(work) == math.inf] == [7]
     assert type(hospital.releases[works[7]][1]) is tasks.ExecutionError
-    # The error hides whether another part of the scan was interrupted.
-    assert statistic.plan_generation > 0
 
 
 def test_large_plan_runs_only_on_workers_with_its_memory():

@@ -233,6 +233,8 @@ class WorkerSupervisor:
         timer = loop.call_later(timeout_seconds, self._kill_worker, connection, timeout_seconds)
         self._last_timeout_time = max(self._last_timeout_time, time.monotonic() + timeout_seconds)
         reply = process.last_reply = connection.call(encode(assignment))
+        # The worker starts while this process prepares the round's other passes.
+        connection.flush()
         if isinstance(task, tasks.ComputePartials | tasks.ComputePass):
             process.scan_end_time = loop.time() + timeout_seconds
         reply.add_done_callback(lambda _: timer.cancel())

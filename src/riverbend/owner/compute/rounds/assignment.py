@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from riverbend.owner.compute.rounds.costs import weigh_runs
-from riverbend.owner.compute.rounds.queue import Batch, Statistic
+from riverbend.owner.compute.rounds.queue import Batch
 from riverbend.owner.compute.rounds.quotes import Demand, quote_round
 
 # The time of a part outside its scan, and the least that its scan should take.
@@ -137,9 +137,7 @@ def _assign_parts(
 ) -> Assignment:
     """Give the longest parts first to the workers on which they prolong the round least.
 
-    A round takes the largest load plus delay_ratio times the sensitivity. Without whole segments,
-    a worker gets at most one part of a statistic. After an interrupt it would plan the statistic
-    again for a second, which would lengthen the round by far more than patient_seconds.
+    A round takes the largest load plus delay_ratio times the sensitivity.
     """
     loads: dict[int, float] = {index: 0.0 for item in requests for index in item.worker_indexes}
     means, variances = loads.copy(), loads.copy()
@@ -149,31 +147,25 @@ def _assign_parts(
     patient_seconds = [item.get_patient_seconds() for item in requests]
     max_load = sum(durations) / len(loads)
     max_shift = max(*patient_seconds, sum(patient_seconds) / len(loads))
-    used_indexes: dict[Statistic, set[int]] = {}
     assigned: list[list[int]] = [[] for _ in requests]
     for index in sorted(
         range(len(requests)),
         key=lambda i: -durations[i] / counts[i] - delay_ratio * patient_seconds[i],
     ):
         request, shift = requests[index], patient_seconds[index]
-        statistic, setup_seconds = request.batch.statistic, request.get_setup_seconds()
+        setup_seconds = request.get_setup_seconds()
         mean_seconds, deviation = request.estimate_seconds(), request.get_deviation_seconds()
-        used = used_indexes.setdefault(statistic, set())
         # Its parts on one worker have the same error.
         shares = dict.fromkeys(request.worker_indexes, 0.0)
         for share, segments in _describe_parts(request, counts[index], segment_count):
             seconds, best = durations[index] * share + setup_seconds, (math.inf, 0.0, 0, 0.0)
             start, stop = segments.start, segments.stop
             for i in request.worker_indexes:
-                if i not in used:
-                    load, total = loads[i] + seconds, shift + max(shifts[i][start:stop] or [0.0])
-                    cost = max(load, max_load) + delay_ratio * max(total, max_shift)
-                    best = min(best, (cost, load + delay_ratio * total, i, total))
-            cost, _, worker, total = best
-            assert cost < math.inf, "a statistic has more parts than workers"
+                load, total = loads[i] + seconds, shift + max(shifts[i][start:stop] or [0.0])
+                cost = max(load, max_load) + delay_ratio * max(total, max_shift)
+                best = min(best, (cost, load + delay_ratio * total, i, total))
+            _, _, worker, total = best
             assigned[index].append(worker)
-            if not statistic.limits.max_part_count:
-                used.add(worker)
             for segment in segments:
                 shifts[worker][segment] += shift
             loads[worker] += seconds

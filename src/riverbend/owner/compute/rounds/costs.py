@@ -27,8 +27,8 @@ _FIRST_ROUND_COUNT = 4
 _BATCH_EXPONENT = 0.85
 # A round moves a replica's slowdown by at most this share of the way to at most this factor.
 _SLOWDOWN_GAIN, _MAX_SLOWDOWN_FACTOR = 0.25, 2.5
-# A round that does not overrun counts as this much faster than expected.
-_PUNCTUAL_FACTOR = 0.95
+# A round that does not overrun multiplies it by this, however wide its noise was.
+_PUNCTUAL_FACTOR = 0.97
 # A replica's least noise widens by the first factor with each overrun of a padded round, and
 # narrows by the second with each other round. So at most 8% of its rounds overrun.
 _WIDENING_FACTOR, _NARROWING_FACTOR, _MAX_SCALE_FACTOR = 1.25, 0.98, 16
@@ -173,8 +173,9 @@ def update_slowdown(
 
     seconds is the round's unbiased, noised duration, or None if it has not overrun.
     """
+    if seconds is None:
+        return max(slowdown * _PUNCTUAL_FACTOR, 1.0)
     expected_seconds = slowdown * load_seconds
-    seconds = _PUNCTUAL_FACTOR * expected_seconds if seconds is None else seconds
     signal_variance = max(expected_seconds, seconds - 4 * noise_deviation_seconds) ** 2
     gain = _SLOWDOWN_GAIN * signal_variance / (signal_variance + 4 * noise_deviation_seconds**2)
     factor = min(max(seconds / expected_seconds, -1), _MAX_SLOWDOWN_FACTOR)

@@ -58,7 +58,8 @@ def _update_cost(
     cost.scan_count += 1
     if not scan.task.part_index and batch.statistic.is_measurable:
         cost.count_runs(batch.run_count)
-        if scan.measurement_scale:
+        # A repeated run does not confirm the estimate that its own interrupt has set.
+        if scan.measurement_scale and not batch.failures.min_cpu_seconds:
             cost.count_measured_run()
     if result.has_values():
         round_count = min(2 * part_count // batch.scan_part_count, _MAX_ROUND_COUNT)

@@ -51,9 +51,6 @@ class Statistic:
     placement: Placement | None = None
     # Above 1 while scans have to load their arrays. It is equal for all plans of a snapshot.
     min_part_count: int = 1
-    # Counts the scans that may have been interrupted. Every worker then rebuilds its lookup
-    # tables, so that a rebuild does not reveal an interrupt.
-    plan_generation: int = 0
     # The workers that have scanned it, and so have its plan.
     used_workers: set[WorkerId] = field(default_factory=set)
     # The results of estimate_delay_seconds, each after the account's change_count at that time.
@@ -143,7 +140,6 @@ class Batch:
             items[0],
             runs=[item.runs[0] for item in items],
             draw_epsilons=dict(pair for item in items for pair in item.draw_epsilons.items()),
-            plan_generation=self.statistic.plan_generation,
         )
 
 
@@ -170,19 +166,14 @@ class Round:
     is_predictable: bool
     # When its parts are queued again, or math.inf once they have been.
     hedge_time: float
-    # By how much expected_seconds exceeds the duration for which its runs were selected.
-    selection_error_seconds: float = 0.0
 
     def list_works(self) -> list[Work]:
         """Return its runs."""
         return [work for batch in self.batches for work in (*batch.works, *batch.late_works)]
 
     def get_seconds(self, now: float) -> float:
-        """Return the duration for which it was selected, plus the time by which it is late.
-
-        If rounds that were selected as short counted as long, no replica could start a long one.
-        """
-        return max(self.expected_seconds, now - self.start_time) - self.selection_error_seconds
+        """Return how long it is expected to take, or has taken if that is longer."""
+        return max(self.expected_seconds, now - self.start_time)
 
 
 class Window(NamedTuple):

@@ -6,8 +6,6 @@ Every reply that it sees has passed a node's gate, so no decision here needs a p
 import math
 from collections.abc import Mapping, Sequence
 
-from msgspec.structs import replace
-
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.deadlines import DeadlineError
 from riverbend.owner.compute.memory_shares import ORDINARY_PLAN_BYTES
@@ -146,7 +144,9 @@ class RoundScheduler:
             ended.replica.ready_time = now + LOSS_BACKOFF_SECONDS
         # A wide plan's estimate is too rough to say anything about ordinary rounds.
         is_rough = ended.batches[0].statistic.is_wide and self.queue.has_ordinary_runs()
-        update_estimates(ended, outcome, ended.is_predictable and not (is_rough or lost_indexes))
+        # An interrupted scan had a wrong estimate, and a lost one waited for its worker's end.
+        is_rough |= not all(item.has_values() for item in outcome.scans)
+        update_estimates(ended, outcome, updates_slowdown=ended.is_predictable and not is_rough)
         for batch, scan, result in zip(ended.batches, call.scans, outcome.scans, strict=True):
             if result.error:
                 self._fail_scan(ended.replica, batch, scan, decode_error(result.error))
@@ -210,10 +210,8 @@ class RoundScheduler:
             may_take_wide_plan = not has_ordinary_runs or wide_count < max(len(live) - 1, 1)
             if not queue.batches:
                 break
-            selector = RoundSelector(queue, replica)
-            if requests := selector.select_requests(may_take_wide_plan):
+            if requests := RoundSelector(queue, replica).select_requests(may_take_wide_plan):
                 replica.round = new = build_round(requests, replica, queue)
-                new.selection_error_seconds = max(new.expected_seconds - selector.get_seconds(), 0)
                 for account, stake in new.stakes.items():
                     account.open_stake(stake)
                 for account, evidence in new.charges:
@@ -255,7 +253,6 @@ class RoundScheduler:
     def _finish_scan(self, replica: Replica, batch: Batch, scan: Scan, result: ScanResult) -> None:
         statistic = batch.statistic
         if not result.has_values():
-            _discard_plans(statistic, scan)
             batch.failures.min_cpu_seconds = _CPU_LIMIT_GROWTH * scan.task.max_cpu_seconds
             self._requeue_runs(batch, batch.accepts_runs)
             return
@@ -284,8 +281,7 @@ class RoundScheduler:
             for work in late_works:
                 assert isinstance(work.task, tasks.ComputePartials)
                 share = select_runs(task, indexes[work.parameters], indexes[work.parameters] + 1)
-                single = replace(work.task, plan_generation=task.plan_generation)
-                single = build_sealing_task(single, share.exact_parts, versions)
+                single = build_sealing_task(work.task, share.exact_parts, versions)
                 self._side_tasks.items[SideTask([work], single, seconds, replica.name)] = None
 
     def _fail_scan(self, replica: Replica, batch: Batch, scan: Scan, error: RiverbendError) -> None:
@@ -294,8 +290,6 @@ class RoundScheduler:
             batch.failures,
             batch.statistic.limits.min_memory_bytes,
         )
-        # Its other parts may have been interrupted.
-        _discard_plans(batch.statistic, scan)
         if not batch.is_needed():
             return
         is_short_of_memory = isinstance(error, tasks.ExecutionError) and any(scan.worker_indexes)
@@ -329,8 +323,3 @@ def _join_long_batch(work: Work, statistic: Statistic) -> bool:
 
 def _list_parts(scan: Scan) -> range:
     return range(scan.task.part_index, scan.task.part_index + len(scan.worker_indexes))
-
-
-def _discard_plans(statistic: Statistic, scan: Scan) -> None:
-    statistic.plan_generation = max(statistic.plan_generation, scan.task.plan_generation + 1)
-    statistic.used_workers.clear()

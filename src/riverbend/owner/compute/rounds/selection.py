@@ -26,8 +26,8 @@ _SPARE_FACTOR = 1.5
 # A round grows to this many times the wait since its first batch's turn, within these bounds.
 _WAIT_FACTOR, _MIN_ROUND_SECONDS, _MAX_ROUND_SECONDS = 2, 0.08, 0.35
 # It grows up to this many times the duration of its first batch while a further run adds at most
-# this share of the round's time per run. It then also grows with the wait, up to this time.
-_MAX_ROUND_FACTOR, _MAX_MARGINAL_SHARE, _MAX_EFFICIENT_SECONDS = 3, 0.75, 3.0
+# this share of the round's time per run.
+_MAX_ROUND_FACTOR, _MAX_MARGINAL_SHARE = 3, 0.75
 # A run joins no round whose first batch takes this many times as long as its own round would,
 # unless that is within the round's limit, or the run has already waited as long.
 _MAX_DELAY_FACTOR = 4
@@ -99,8 +99,7 @@ class RoundSelector:
         # patient_seconds, the largest of those, and its expected duration.
         self._batch_count = self._run_count = 0
         self._cpu_seconds = self._patient_seconds = self._max_shift = self._seconds = 0.0
-        # The duration of its first batch alone, and its limit while further runs are cheap.
-        self._first_seconds = self._efficient_seconds = 0.0
+        self._first_seconds = 0.0
 
     def select_requests(self, may_take_wide_plan: bool) -> list[ScanRequest]:
         """Return the scans of the next round, if any. The runs of a new batch leave the queue."""
@@ -115,10 +114,6 @@ class RoundSelector:
             self._add_batches([b for b in batches if b in self._queue.batches], may_take_wide_plan)
         replica.window = self._window or replica.window
         return [item for group in self._groups.values() for item in self._form_batches(group)]
-
-    def get_seconds(self) -> float:
-        """Return the expected duration of the selection, which omits the replica's overruns."""
-        return self._seconds
 
     def _add_batches(self, batches: list[Batch], may_take_wide_plan: bool) -> None:
         queue, skipped = self._queue, set[Statistic]()
@@ -254,9 +249,6 @@ class RoundSelector:
             is_shared = self._queue.count_researchers() > 1
             start_time = self._start_times[batch] if is_shared else batch.queue_time
             waited_seconds = _WAIT_FACTOR * (self._queue.now - start_time)
-            self._efficient_seconds = max(
-                _MAX_ROUND_FACTOR * seconds, min(waited_seconds, _MAX_EFFICIENT_SECONDS)
-            )
             self._round_seconds = min(max(waited_seconds, _MIN_ROUND_SECONDS), _MAX_ROUND_SECONDS)
         self._run_count, self._cpu_seconds = run_count, cpu_seconds
         self._patient_seconds, self._seconds, self._max_shift = patient_seconds, seconds, max_shift
@@ -280,7 +272,7 @@ class RoundSelector:
                 return False
         mean_seconds = self._seconds / self._run_count * batch.run_count
         if seconds - self._seconds <= _MAX_MARGINAL_SHARE * mean_seconds:
-            max_seconds = max(max_seconds, self._efficient_seconds)
+            max_seconds = max(max_seconds, _MAX_ROUND_FACTOR * self._first_seconds)
         deadline = min(batch.works[0].deadline, first.works[0].deadline)
         return seconds <= min(max_seconds, max(deadline - now, self._seconds))
 
