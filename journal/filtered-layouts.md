@@ -28,7 +28,9 @@ Relations that a row limit counts are kept whole. Writing that rule showed that 
 | The effect of a derivation on a scan | A round ends all derivations that are before their padded end, and discards them whether or not they had finished. None starts until 1 s after a round's padded end. |
 
 An interrupted derivation that has passed its secret share of the padded time counts as late. Otherwise a researcher could time her runs to test for lateness again and again.
-One effect is not covered: a process that is still deriving when a round starts takes some milliseconds to exit, beside that round. That shows, under the round's noise, whether it had finished.
+The first version let a process exit when it had finished, and verified its chunk at once. A round then ran beside an exit only if the process had not finished, and since the work is discarded, that test could be repeated without limit.
+Now the process lives until the padded end or the round, and is then killed at the idle priority. Its chunk is verified after that, once, in a padded step that nothing interrupts.
+What remains is the memory traffic of an exit on an otherwise idle core, which depends on how far the process had got. It was not measured.
 Planning and mapping can also run beside a derivation, as they can beside any load.
 
 ## Results
@@ -45,6 +47,8 @@ Tuning has seen all three sets. The guesses of shares were written before any of
 | With 1.5 GB | 4.8 | 15.8 | 8.9 |
 | Mean MB of a segment's layout: real, nominal | 14, 63 | 20, 74 | 12, 72 |
 | CPU s to derive it: mean, most | 0.25, 1.3 | 0.30, 1.4 | 0.28, 1.4 |
+
+Other sets fell from 22.3 to 7.3 ms (`holdout`), 13.7 to 6.2 (`examples`) and, on 8 million rows of `omop`, only from 14.9 to 12.2, since the highest heavy tile has 100,000 steps there.
 
 The rows with a limit apply the node's ranking to the measured times. Ranking by the measured gains instead would give 5.4, 17.6 and 12.4, so the guesses cost little. Choosing a layout takes a worker about 8 ms.
 
@@ -66,4 +70,5 @@ The rows with a limit apply the node's ranking to the measured times. Ranking by
 | Ordering patients by their highest age or last date, to skip tiles | At a least age of 46, 63% of the rows remain, against 90% now. For a first date in the middle of the data, 70 to 85% remain, since patients with many rows span many years. That is about a tenth of all time. |
 | Storing windows, joins or aggregates that read no parameter | In `validation`, every such operator is above a filter with a parameter, except one side of one join. It would also need a second kernel and a second p for each plan. |
 | Filtering with the kernels or DuckDB | Sets of values need only one table lookup for each column, whatever the SQL, so one padded time fits all plans. Regular expressions on private texts are what they miss. |
+| Gathering all columns at once when base tiles are derived | The gathers are 0.7 of a segment's 1.1 CPU s. Packing the columns into records would save an estimated 0.3 s, and need 0.3 GB more in each process. |
 | Deriving beside runs, at a low priority | Its duration would slow the scans, and a burst would make it late. The price is that a node with a round in every 2 s derives nothing. |

@@ -2,15 +2,19 @@
 
 import asyncio
 import math
-import select
+import signal
 import socket
+import subprocess
+import sys
 import threading
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from riverbend.engine.compiled.filters.choice import choose_layout
 from riverbend.engine.reference import executor as reference
+from riverbend.node.children import ChildTemplate
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.arrays import cache, filtered_loader
 from riverbend.owner.compute.arrays.load_padding import LoadPadding
@@ -24,7 +28,7 @@ from tests.data.samples import SCHEMA
 from tests.deploy.waiting import wait_until
 from tests.engine.compiled.harness import compile_here
 from tests.owner.test_data_beyond_memory import MEMORY_PATCH, Hospital
-from tests.owner.test_sealed_arrays import Replica, start_tile_writer
+from tests.owner.test_sealed_arrays import Replica
 from tests.owner.test_sealed_arrays import skip_padding as skip_padding
 from tests.owner.test_sealed_tiles import AGE_TILES
 from tests.query.harness import make_statistic
@@ -48,6 +52,9 @@ if any("compute.worker" in item for item in sys.orig_argv):
     compiled_plans.is_small_snapshot = lambda _: False
     compiled_plans.COMPILER_TIMEOUT_SECONDS = 25
 """
+WRITER_CODE = """import socket
+from riverbend.storage.tiles.writer import serve_tile_task
+serve_tile_task(socket.socket(fileno=0))"""
 
 
 def create_layout(min_age):
@@ -148,7 +155,7 @@ def test_nominal_sizes_and_priorities_decide_what_is_kept_and_how_long_it_takes(
     node = Node(tmp_path, 2)
     asyncio.run(offer_in_turn())
     assert {key[2] for key in node.evicted_keys} == {create_layout(50).compute_id()}
-    assert (len(no_delays), len(set(no_delays))) == (3 * SEGMENT_COUNT, 1)
+    assert (len(no_delays), len(set(no_delays))) == (2 * 3 * SEGMENT_COUNT, 2)
 
 
 @pytest.mark.usefixtures("no_delays")
@@ -183,12 +190,15 @@ def test_filtered_layouts_are_evicted_before_any_other_tiles(tmp_path, monkeypat
 @pytest.mark.usefixtures("no_delays")
 @pytest.mark.parametrize("has_finished", [False, True])
 def test_a_round_discards_a_derivation_before_its_padded_end(tmp_path, monkeypatch, has_finished):
-    def wait_for_shutdown(stream):
-        poller = select.poll()
-        poller.register(stream, select.POLLHUP)
-        started.release()
-        poller.poll()
-        ended.release()
+    async def fork_writer():
+        """Return the stream of a process that serves its task, or else never answers."""
+        stream, child_end = socket.socketpair()
+        code = WRITER_CODE if has_finished else "import time; time.sleep(600)"
+        with child_end:
+            processes.append(subprocess.Popen([sys.executable, "-c", code], stdin=child_end))
+        if not has_finished:
+            started.release()
+        return processes[-1].pid, stream
 
     def pad_duration(*_):
         (started if has_finished else measured).release()
@@ -202,25 +212,27 @@ def test_a_round_discards_a_derivation_before_its_padded_end(tmp_path, monkeypat
         await node.select_tiles()
         with monkeypatch.context() as patch:
             patch.setattr(LoadPadding, "pad_duration", pad_duration)
-            if not has_finished:
-                patch.setattr(
-                    node.arrays, "start_tile_writer", lambda: start_tile_writer(wait_for_shutdown)
-                )
+            template = ChildTemplate(SimpleNamespace(fork_child=lambda _: fork_writer()))
+            patch.setattr(node.arrays, "start_tile_writer", template.start_helper)
             node.offer_once({layout: 1})
             await acquire_twice(started)
+            await asyncio.sleep(0.2)
             node.loader.suspend_derivations()
             assert node.offer_once({layout: 1}) == ([], False)
             loads = node.request_chunks(layout)
             assert all(load.done() and key[2] in AGE_TILES for key, load in loads.items())
-            for semaphore in () if has_finished else (ended, measured):
-                await acquire_twice(semaphore)
+            # Finished or not, each process has lived until now.
+            for process in processes:
+                assert await asyncio.to_thread(process.wait, 60) == -signal.SIGKILL
+            if not has_finished:
+                await acquire_twice(measured)
             assert not await asyncio.to_thread(started.acquire, timeout=0.2)
         node.loader.resume_derivations()
         assert not node.arrays.list_filtered_keys()
         assert await node.offer_layouts({layout: 1})
 
     node, layout = Node(tmp_path, 1), create_layout(50)
-    started, ended, measured = (threading.Semaphore(0) for _ in range(3))
+    started, measured, processes = threading.Semaphore(0), threading.Semaphore(0), []
     asyncio.run(interrupt_derivations())
 
 

@@ -6,6 +6,7 @@ certificate on SIGHUP.
 
 import asyncio
 import contextlib
+import fcntl
 import gc
 import logging
 import os
@@ -69,8 +70,14 @@ class ChildTemplate:
         return connection
 
     async def start_helper(self) -> socket.socket:
-        """Fork a child that calls run_template's run_helper with the other end of the result."""
-        return (await self._server.fork_child(()))[1]
+        """Fork a child that calls run_template's run_helper with the other end of the result.
+
+        The child is the result's owner, by which kill_helper finds it.
+        """
+        process_id, stream = await self._server.fork_child(())
+        with contextlib.suppress(ProcessLookupError):
+            fcntl.fcntl(stream, fcntl.F_SETOWN, process_id)
+        return stream
 
     def send_descriptors(self, connection: Connection, descriptors: Sequence[int]) -> None:
         """Queue descriptors for a child of start_receiving_child, or raise OSError."""
@@ -107,6 +114,15 @@ class ChildTemplate:
         if not connection.is_closed:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(self._process_ids[connection], signal_number)
+
+
+def kill_helper(stream: socket.socket) -> None:
+    """End the child of a result of start_helper. It frees its memory only on an idle core."""
+    if process_id := fcntl.fcntl(stream, fcntl.F_GETOWN):
+        with contextlib.suppress(OSError):
+            os.sched_setscheduler(process_id, os.SCHED_IDLE, os.sched_param(0))
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(process_id, signal.SIGKILL)
 
 
 def run_template(

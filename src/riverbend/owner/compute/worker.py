@@ -46,7 +46,7 @@ from riverbend.query.render.expression_sql import Parameters
 from riverbend.storage.format import SnapshotError
 from riverbend.storage.snapshot import Snapshot
 from riverbend.storage.tiles.version import TILE_VERSION
-from riverbend.storage.tiles.writer import run_tile_writer
+from riverbend.storage.tiles.writer import serve_tile_task
 from riverbend.system.configuration import NodeConfig
 from riverbend.system.cores import lower_priority
 from riverbend.system.errors import (
@@ -302,4 +302,4 @@ if __name__ == "__main__":
     lower_priority()
     raise_recursion_limit()
     keep_freed_memory()
-    run_template(_Worker, run_tile_writer)
+    run_template(_Worker, serve_tile_task)

@@ -42,7 +42,15 @@ class DerivedChunks(msgspec.Struct, frozen=True):
 
 
 def derive_chunks(stream: socket.socket, task: TileTask) -> tuple[list[SealedChunk], float]:
-    """Return the chunk of each group, and the CPU seconds of the process at stream.
+    """Like fill_chunks, but return sealed chunks, and the CPU seconds of the process at stream."""
+    chunks, result = fill_chunks(stream, task)
+    for chunk, checked_range in zip(chunks, result.ranges, strict=True):
+        chunk.seal([checked_range])
+    return chunks, result.cpu_seconds
+
+
+def fill_chunks(stream: socket.socket, task: TileTask) -> tuple[list[SealedChunk], DerivedChunks]:
+    """Return the chunk of each group before its seal, and the reply of the process at stream.
 
     That process runs serve_tile_task. Call this in a thread.
     """
@@ -55,12 +63,10 @@ def derive_chunks(stream: socket.socket, task: TileTask) -> tuple[list[SealedChu
             stream.sendall(msgspec.json.encode(task))
             stream.shutdown(socket.SHUT_WR)
             with stream.makefile("rb") as file:
-                result = msgspec.json.decode(file.read(), type=DerivedChunks)
+                result = msgspec.json.decode(file.readline(), type=DerivedChunks)
         except (OSError, msgspec.DecodeError) as error:
             # Unlike an OSError, this casts no doubt on the snapshot's files.
             raise UnavailableError(f"cannot derive tiles: {error}") from None
     if result.damage:
         raise SnapshotError(result.damage)
-    for chunk, checked_range in zip(chunks, result.ranges, strict=True):
-        chunk.seal([checked_range])
-    return chunks, result.cpu_seconds
+    return chunks, result

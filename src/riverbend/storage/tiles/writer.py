@@ -6,7 +6,6 @@ import itertools
 import os
 import select
 import socket
-import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -92,19 +91,6 @@ def _execute_task(task: TileTask, descriptors: list[int]) -> DerivedChunks:
         return DerivedChunks(damage=str(error))
 
 
-def _exit_on_hangup(stream: socket.socket) -> None:
-    poller = select.poll()
-    poller.register(stream, select.POLLHUP)
-    poller.poll()
-    os._exit(0)
-
-
-def run_tile_writer(stream: socket.socket) -> None:
-    """Call serve_tile_task, but end this process once the other end of stream is shut down."""
-    threading.Thread(target=_exit_on_hangup, args=[stream.dup()], daemon=True).start()
-    serve_tile_task(stream)
-
-
 def serve_tile_task(stream: socket.socket) -> None:
     """Answer one call of derive_chunks, unless its process ends."""
     stream.setblocking(True)
@@ -113,7 +99,11 @@ def serve_tile_task(stream: socket.socket) -> None:
         for descriptor in (descriptors := receive_descriptors(stream, count)):
             stack.callback(os.close, descriptor)
         if content := stack.enter_context(stream.makefile("rb")).read():
-            result = _execute_task(msgspec.json.decode(content, type=TileTask), descriptors)
-            stream.sendall(msgspec.json.encode(result))
+            task = msgspec.json.decode(content, type=TileTask)
             # The end of the process, which frees its memory, need not delay the load.
-            stream.shutdown(socket.SHUT_WR)
+            stream.sendall(msgspec.json.encode(_execute_task(task, descriptors)) + b"\n")
+            if task.filtered_layout:
+                # The node ends this process at a public time, or else closes its stream.
+                poller = select.poll()
+                poller.register(stream, select.POLLHUP)
+                poller.poll()

@@ -222,6 +222,8 @@ class ArrayCache:
         self, key: ChunkKey, group: ArrayGroup, chunk: SealedChunk, kept_keys: Collection[ChunkKey]
     ) -> None:
         """Add a chunk at the padded end of its derivation, in place of others than kept_keys."""
+        if key in self._loads or not self.has_selection(key[0]):
+            return
         (spare_bytes, spare_count), keys = self.count_spare_capacity(), self.list_filtered_keys()
         spare_bytes -= self._count_bytes(keys) + count_nominal_bytes([group])
         spare_count -= len(keys) + 1

@@ -8,20 +8,21 @@ no scan waits for one, or runs beside one.
 import asyncio
 import contextlib
 import math
-import socket
 import time
 from collections.abc import Iterator, Sequence
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
+from riverbend.node.children import kill_helper
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.arrays.load_padding import LoadPadding
 from riverbend.owner.compute.tasks import ChunkKey, LayoutKey, LayoutOffer
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.storage.array_groups import ArrayGroup, count_nominal_bytes
+from riverbend.storage.checksums import CheckedRange
 from riverbend.storage.sealed_chunks import SealedChunk, close_unused_chunks
-from riverbend.storage.tiles.chunks import derive_chunks
+from riverbend.storage.tiles.chunks import fill_chunks
 from riverbend.system.futures import call_in_daemon_thread
 
 if TYPE_CHECKING:
@@ -35,7 +36,9 @@ _RETRY_SECONDS = 600.0
 _RESIDENCE_FACTOR = 2
 # A derivation is padded like a load of the first size, plus the second for each copy of the rows,
 # plus this multiple of its own nominal size.
-_FILTER_BYTES, _COPY_BYTES, _SIZE_FACTOR = 300_000_000, 400_000_000, 6
+_FILTER_BYTES, _COPY_BYTES, _SIZE_FACTOR = 300_000_000, 400_000_000, 5
+# Its chunk is then sealed and verified, which is padded like a load of this multiple of that size.
+_SEALING_FACTOR = 2
 
 
 class FilteredLoader:
@@ -141,19 +144,36 @@ class FilteredLoader:
         byte_count = _FILTER_BYTES + _COPY_BYTES * offer.layout.copy_count
         byte_count += _SIZE_FACTOR * count_nominal_bytes([group])
 
-        def read_chunk() -> SealedChunk:
-            close_unused_chunks()
-            return derive_chunks(stream, task)[0][0]
-
         stream = await self._cache.start_tile_writer()
-        # The thread closes its own descriptor.
-        with stream.dup() as duplicate:
+        # The thread closes stream.
+        with stream.dup() as duplicate, contextlib.ExitStack() as stack:
+            stack.callback(kill_helper, duplicate)
             try:
-                chunk = await call_in_daemon_thread(read_chunk)
+                [chunk], result = await call_in_daemon_thread(lambda: fill_chunks(stream, task))
             finally:
-                # An interrupted derivation can be late too. Its process exits at the shutdown.
+                # An interrupted derivation can be late too.
                 seconds = self._padding.pad_duration(byte_count, time.monotonic() - start_time)
-                with contextlib.suppress(OSError):
-                    duplicate.shutdown(socket.SHUT_RDWR)
+            await asyncio.sleep(start_time + seconds - time.monotonic())
+        # A round that interrupted this could time it again and again.
+        await asyncio.shield(self._seal_chunk(key, group, chunk, result.ranges, kept_keys))
+
+    async def _seal_chunk(
+        self,
+        key: ChunkKey,
+        group: ArrayGroup,
+        chunk: SealedChunk,
+        ranges: Sequence[CheckedRange],
+        kept_keys: set[ChunkKey],
+    ) -> None:
+        def seal_chunk() -> None:
+            close_unused_chunks()
+            chunk.seal(ranges)
+
+        start_time = time.monotonic()
+        await call_in_daemon_thread(seal_chunk)
+        seconds = time.monotonic() - start_time
+        seconds = self._padding.pad_duration(
+            _SEALING_FACTOR * count_nominal_bytes([group]), seconds
+        )
         await asyncio.sleep(start_time + seconds - time.monotonic())
         self._cache.add_filtered_chunk(key, group, chunk, kept_keys)
