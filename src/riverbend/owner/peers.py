@@ -115,6 +115,8 @@ class Peers:
     async def watch_peers(self, list_snapshot_ids: Callable[[], set[str]]) -> None:
         """Keep the statuses current, until cancelled."""
         loop, expiry_time = asyncio.get_running_loop(), 0.0
+        # An import through a follower leaves statuses, and one may be that of the failed leader.
+        self._discard_statuses()
         try:
             while True:
                 if is_expired := loop.time() >= expiry_time:
@@ -130,8 +132,11 @@ class Peers:
                 await asyncio.gather(*map(self._refresh_status, peers))
                 await asyncio.sleep(_STATUS_INTERVAL_SECONDS if peers else _CHECK_INTERVAL_SECONDS)
         finally:
-            for peer in self._peers.values():
-                peer.status = None
+            self._discard_statuses()
+
+    def _discard_statuses(self) -> None:
+        for peer in self._peers.values():
+            peer.status = None
 
     async def _refresh_status(self, peer: Peer, pinned_snapshot_id: str | None = None) -> None:
         status, call = None, tasks.GetPeerStatus(pinned_snapshot_id)
