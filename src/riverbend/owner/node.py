@@ -334,7 +334,7 @@ class OwnerNode(Node):
             self.compute.clear_slots()
             watch = self.peers.watch_peers(self._list_snapshot_ids)
             transfer = self._failover.transfer_when_cut_off()
-            coroutines = (self._serve_sessions(), watch, transfer)
+            coroutines = (self._serve_sessions(), watch, transfer, self.compute.prefetch_plans())
             self._leader_tasks = list(map(self.start_task, coroutines))
         elif not self.replica.is_leader:
             for task in self._leader_tasks:

@@ -4,6 +4,7 @@ import asyncio
 import collections
 import contextlib
 import functools
+import itertools
 import math
 from collections.abc import Callable, Collection, Mapping
 from typing import Any, NamedTuple
@@ -39,6 +40,7 @@ BACKGROUND_RESEARCHER = ""
 _IDLE_SECONDS = 1.0
 # Workers plan this many of the newest requests before any run needs them.
 _PLANNED_REQUEST_COUNT = 256
+_PREFETCHED_DEBIT_COUNT = 256
 _PLANNING_INTERVAL_SECONDS, _PLANNING_TIMEOUT_SECONDS = 0.1, 2.0
 # This outlasts a compilation, without whose result no arrays are loaded ahead.
 _FIRST_PLANNING_SECONDS = 10.0
@@ -91,7 +93,8 @@ class ComputeDriver:
         self._placed_groups: dict[str, set[int]] = {}
         # The statistics whose compiled code has been missing on a majority of the replicas.
         self._duckdb_keys: set[StatisticKey] = set()
-        self._planning_locks: dict[StatisticKey, asyncio.Lock] = {}
+        # Each is set when the first planning of its statistic has ended.
+        self._planning_events: dict[StatisticKey, asyncio.Event] = {}
         self._working_set = WorkingSet(workers.arrays.get_selected_groups)
         self._published_ids: set[str] = set()
         self._preloader = Preloader(
@@ -239,7 +242,7 @@ class ComputeDriver:
         arrival_time = self._last_run_time = self._loop.time()
         digest = self._code.get_request(run.request_id, task.dataset).code_digest
         key = self._build_key(task.dataset, digest, task.snapshot_id)
-        plan = self._find_plan(key) or await self._load_plan(key, run)
+        plan = self._find_plan(key) or await self._load_plan(key, run.request_id, run.researcher)
         try:
             return await self._compute_planned(task, run, key, plan, arrival_time, deadline)
         except tasks.NotCompiledError:
@@ -247,7 +250,7 @@ class ComputeDriver:
             if self._plans.get(key) is plan:
                 del self._plans[key]
                 self._duckdb_keys.add(key)
-        plan = self._find_plan(key) or await self._load_plan(key, run)
+        plan = self._find_plan(key) or await self._load_plan(key, run.request_id, run.researcher)
         return await self._compute_planned(task, run, key, plan, arrival_time, deadline)
 
     async def _compute_planned(
@@ -294,6 +297,27 @@ class ComputeDriver:
         self._plans.clear()
         self._placed_groups.clear()
         self._dispatcher.clear_accounts()
+
+    async def prefetch_plans(self) -> None:
+        """Plan the statistics of the latest debits until a run arrives, as a new leader does.
+
+        The runs of its predecessor then get early debits, and all fit in the first rounds.
+        """
+
+        async def plan_requests() -> None:
+            for request_id, dataset in itertools.takewhile(is_idle, requests):
+                with contextlib.suppress(RiverbendError):
+                    digest = self._code.get_request(request_id, dataset).code_digest
+                    key = self._build_key(dataset, digest)
+                    await self._load_plan(key, request_id, BACKGROUND_RESEARCHER)
+
+        def is_idle(request: tuple[str, str]) -> bool:
+            is_current = state.ledger.is_confirmed and request[1] in state.governance.datasets
+            return is_current and self._last_run_time == last_run_time
+
+        state, last_run_time = self._state, self._last_run_time
+        requests = iter(state.debits.list_recent_requests(_PREFETCHED_DEBIT_COUNT))
+        await asyncio.gather(*(plan_requests() for _ in range(self._workers.worker_count)))
 
     async def plan_statistics(self) -> None:
         """Until cancelled, plan the newest requests and load their arrays, ahead of any run."""
@@ -427,12 +451,18 @@ class ComputeDriver:
             self._plans.move_to_end(key)
         return plan
 
-    async def _load_plan(self, key: StatisticKey, run: RunDocument) -> _Plan:
-        async with self._planning_locks.setdefault(key, asyncio.Lock()):
-            while key not in self._plans:
-                await self._plan_statistic(key, run.request_id, run.researcher, None)
-                self._planning_locks.pop(key, None)
-            return self._plans[key]
+    async def _load_plan(self, key: StatisticKey, request_id: str, researcher: str) -> _Plan:
+        """All callers of one key continue together, so that their runs share a round."""
+        if key not in self._plans and (event := self._planning_events.get(key)):
+            await event.wait()
+        while key not in self._plans:
+            event = self._planning_events[key] = asyncio.Event()
+            try:
+                await self._plan_statistic(key, request_id, researcher, None)
+            finally:
+                self._planning_events.pop(key, None)
+                event.set()
+        return self._plans[key]
 
     async def _plan_statistic(
         self, key: StatisticKey, request_id: str, researcher: str, worker: WorkerId | None
@@ -448,10 +478,9 @@ class ComputeDriver:
         work = Work(task, researcher, self._loop.time(), math.inf, key.snapshot_id)
         work.required_worker = worker
         limits: tasks.PlanLimits = await self._run_dataset_work(work, request_id, key.dataset)
-        if (
-            limits.reads_earlier_order
-            and self._state.governance.datasets[key.dataset].may_be_misordered
-        ):
+        if not (entry := self._state.governance.datasets.get(key.dataset)):
+            raise UnavailableError(f"a recovery is replaying the records of {key.dataset}")
+        if limits.reads_earlier_order and entry.may_be_misordered:
             raise NeedsImportError(
                 f"{key.dataset} may order text identifiers by length; import or confirm it"
             )

@@ -271,6 +271,11 @@ class Debits:
         condition = "run_id IN (SELECT value FROM json_each(?)) ORDER BY +position"
         return self._select_debits(condition, json.dumps(run_ids))
 
+    def list_recent_requests(self, debit_count: int) -> list[tuple[str, str]]:
+        """Return each (request id, dataset) of the last debit_count debits, the newest first."""
+        query = "SELECT request_id, dataset FROM debits ORDER BY position DESC LIMIT ?"
+        return list(dict.fromkeys(self._store.execute(query, (debit_count,))))
+
     def read_debit(self, position: int) -> Debit:
         """Return the debit at position."""
         return self.outbox.get(position) or self._select_debits("position = ?", position)[0]
