@@ -3,7 +3,7 @@
 import pytest
 
 from riverbend.owner.compute.rounds.dispatcher import RoundDispatcher
-from tests.simulation.network_scenario import DATASET, OWNER, open_scenario
+from tests.simulation.network_scenario import DATASET, OWNER, is_call, open_scenario
 
 
 @pytest.fixture
@@ -51,3 +51,20 @@ def test_the_statistics_of_recent_runs_are_planned_before_the_hub_answers(scenar
     _, node = replace_leader(scenario)
     scenario.simulation.run_for(0.1)
     assert node.compute.estimate_worker_seconds(scenario.workload.request_ids[0], DATASET)
+
+
+@pytest.mark.parametrize("has_newer_records", [False, True])
+def test_records_are_exchanged_only_if_they_differ(scenario, has_newer_records):
+    if has_newer_records:
+        scenario.is_lost = lambda _: True
+        scenario.simulation.run_for(3)
+        scenario.run_task(
+            scenario.workload.admin.set_membership(scenario.deployment.owners[1], True)
+        )
+    scenario.is_lost = lambda body: is_call("ExchangeNetworkRecords", body)
+    scenario.lost_calls.clear()
+    replace_leader(scenario)
+    run_id = scenario.submit_run()
+    scenario.simulation.run_for(3)
+    assert bool(scenario.lost_calls) == has_newer_records
+    assert scenario.get_answer(run_id) == ("pending" if has_newer_records else "delivered")

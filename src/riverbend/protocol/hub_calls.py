@@ -419,6 +419,8 @@ class Session(msgspec.Struct, frozen=True):
     receipt_sequence: Count = 0
     # The running and interrupted runs that await the owner's answer.
     open_run_ids: list[Name] = []
+    # The hub's NetworkRecords.version.
+    records_version: Count = 0
 
 
 class OpenSession(Call[Session], frozen=True):
@@ -428,7 +430,7 @@ class OpenSession(Call[Session], frozen=True):
 
 
 class ExchangeNetworkRecords(Call[NetworkRecords], frozen=True):
-    """The second call of every session. The reply is the union of records and the hub's own."""
+    """A session's second call, unless both sides are current. The reply is the union of records."""
 
     session: Count
     records: NetworkRecords

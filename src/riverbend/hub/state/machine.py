@@ -414,8 +414,9 @@ class HubState:
             for run in self.runs.unfinished.values()
             if owner in run.owners and run.get_answer(owner) == PENDING
         )
-        generation = self.generations.current
-        return Session(record.session, generation, record.copy_state, open_run_ids=run_ids)
+        fields = record.session, self.generations.current, record.copy_state
+        version = self.owners.get_network_records().version
+        return Session(*fields, open_run_ids=run_ids, records_version=version)
 
     def _store_membership(self, command: commands.StoreMembership) -> None:
         number = decode(command.membership.payload, MembershipDocument).number

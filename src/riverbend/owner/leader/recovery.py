@@ -54,12 +54,7 @@ class LedgerSync:
         """Give the ledger what it lacks, and return the position that receipts follow."""
         previous_id = self._state.session_id
         copies, hub_records = await self._compare_copies(session)
-        records = self._state.read_network_records()
-        is_restored = copies.own_state in ("lost", "new")
-        flags = (copies.lacks_receipts(), recovery.assumes_no_loss(copies), is_restored)
-        call = hub_calls.ExchangeNetworkRecords(session.number, records, *flags)
-        # The revocation list must be in force before the ledger is confirmed.
-        await self.store_network_records(await self._link.call_hub(call))
+        await self._exchange_network_records(session, copies)
         position = await self._merge_copies(copies, hub_records)
         # An adoption ends the earlier session, and is refused if the ledger has changed.
         previous_id = b"" if recovery.should_adopt(copies) else previous_id
@@ -82,6 +77,23 @@ class LedgerSync:
             restated_position = self._state.ledger.values.get("restated_position", 0)
             self._return_position = max(position, restated_position * is_whole)
         return position
+
+    async def _exchange_network_records(
+        self, session: hub_calls.Session, copies: recovery.Copies
+    ) -> None:
+        """After a mere change of leader both sides have equal records, which saves a round trip."""
+        records = self._state.read_network_records()
+        is_current = copies.own_state == "confirmed" and recovery.is_hub_current(copies)
+        # A leader may have stopped between the two commands of store_network_records.
+        is_current &= records.revocation_list == self._state.store.revocations.encoded
+        version = records.generations[-1:], records.version
+        if is_current and version == ([session.generation], session.records_version):
+            return
+        is_restored = copies.own_state in ("lost", "new")
+        flags = (copies.lacks_receipts(), recovery.assumes_no_loss(copies), is_restored)
+        call = hub_calls.ExchangeNetworkRecords(session.number, records, *flags)
+        # The revocation list must be in force before the ledger is confirmed.
+        await self.store_network_records(await self._link.call_hub(call))
 
     def _has_restated_records(self, session: hub_calls.Session, copies: recovery.Copies) -> bool:
         """A hub that was upgraded with this ledger has all that the checkpoint restates."""
