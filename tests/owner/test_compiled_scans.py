@@ -1,5 +1,6 @@
 """A running hospital whose compiler works, crashes, hangs or is missing."""
 
+import contextlib
 from types import SimpleNamespace
 from unittest import mock
 
@@ -7,7 +8,7 @@ import pytest
 
 from riverbend.engine.compiled import object_files
 from riverbend.owner.compute.compiled_plans import CompiledPlans
-from riverbend.owner.compute.tasks import PlanLimits
+from riverbend.owner.compute.tasks import NotCompiledError, PlanLimits
 from riverbend.query.compiler import compile_statistic
 from tests.owner.test_data_beyond_memory import Hospital
 from tests.query.generator import generate_rows, write_rows
@@ -57,18 +58,18 @@ FAULTS = {
 }
 
 
-def answer_runs(create_cluster, directory, monkeypatch, fault, **changes):
-    """Check the answers of ten runs, and return the workers' calls."""
+def answer_runs(create_cluster, directory, monkeypatch, fault, ages=(0, 50), **changes):
+    """Check the answers of a run for each of ages, and return the workers' calls."""
     patch = PATCH.format(fault)
     hospital = Hospital(create_cluster, directory, monkeypatch, 1, patch, **changes)
     process_ids = list(map(hospital.cluster.get_pid, hospital.names))
-    hospital.check_answers(hospital.approve_request())
+    hospital.check_answers(hospital.approve_request(), ages)
     assert list(map(hospital.cluster.get_pid, hospital.names)) == process_ids
     return (directory / "calls").read_text().split()
 
 
 def test_compiled_code_answers_all_runs(create_cluster, tmp_path, monkeypatch):
-    calls = answer_runs(create_cluster, tmp_path, monkeypatch, "")
+    calls = answer_runs(create_cluster, tmp_path, monkeypatch, "", range(0, 100, 10))
     assert set(calls) == {"compilation", "compiled"}
     # Once on each node at most.
     assert calls.count("compilation") <= 3
@@ -80,6 +81,46 @@ def test_duckdb_answers_without_the_compiler(fault, create_cluster, tmp_path, mo
     assert set(calls) == {"compilation", "duckdb"}
 
 
+# As if a replica with a faster processor had made the first plan, and nothing else planned it.
+FASTER_PLANNER_PATCH = """from msgspec.structs import replace
+    def find_plan(*arguments, find_plan=compiled_plans.CompiledPlans.find_plan):
+        plan, path = find_plan(*arguments), Path(__file__).with_name("planned")
+        if path.exists():
+            return plan
+        path.touch()
+        limits = replace(plan.limits, patient_seconds=plan.limits.patient_seconds / 2)
+        return compiled_plans.CompiledPlan(plan.statistic, limits)
+    compiled_plans.CompiledPlans.find_plan = find_plan
+if "riverbend.owner" in sys.orig_argv:
+    from riverbend.owner.compute import driver
+    driver._PLANNED_REQUEST_COUNT, driver._PLANNING_TIMEOUT_SECONDS = 0, 60"""
+
+
+def test_slower_replicas_raise_p_and_stay_compiled(create_cluster, tmp_path, monkeypatch):
+    calls = answer_runs(create_cluster, tmp_path, monkeypatch, FASTER_PLANNER_PATCH)
+    assert set(calls) == {"compilation", "compiled"}
+
+
+RECOVERY_PATCH = """replace_compiler(
+        f'import os, sys; os.path.exists({str(Path(__file__).with_name("works"))!r}) or os.abort();'
+        f'os.execv(sys.executable, [*{object_files.COMPILER_COMMAND}, *sys.argv[1:]])'
+    )
+    compiled_plans._RETRY_SECONDS = 0
+if "riverbend.owner" in sys.orig_argv:
+    from riverbend.owner.compute import driver
+    driver.DUCKDB_SECONDS = 0"""
+
+
+def test_a_statistic_is_compiled_once_the_compiler_works(create_cluster, tmp_path, monkeypatch):
+    hospital = Hospital(create_cluster, tmp_path, monkeypatch, 1, PATCH.format(RECOVERY_PATCH))
+    request_id = hospital.approve_request()
+    hospital.check_answers(request_id, [0])
+    assert "compiled" not in (tmp_path / "calls").read_text().split()
+    (tmp_path / "works").touch()
+    hospital.check_answers(request_id, [50])
+    assert "compiled" in (tmp_path / "calls").read_text().split()
+
+
 def test_a_hanging_compiler_gets_less_time_until_a_plan_compiles(tmp_path):
     def find_plan(plans, age):
         statistic = make_statistic(f"SELECT count(*) FROM visits WHERE age > {age}")
@@ -88,7 +129,10 @@ def test_a_hanging_compiler_gets_less_time_until_a_plan_compiles(tmp_path):
             SimpleNamespace(statistic=statistic),
             PlanLimits(plan.duckdb_patient_seconds, 1),
         )
-        return plans.find_plan(bytes([age]), SimpleNamespace(code=code, plan=plan, limits=limits))
+        with contextlib.suppress(NotCompiledError):
+            return plans.find_plan(
+                bytes([age]), SimpleNamespace(code=code, plan=plan, limits=limits)
+            )
 
     snapshot = write_rows(generate_rows(0), tmp_path)
     with mock.patch("riverbend.owner.compute.compiled_plans.COMPILER_TIMEOUT_SECONDS", 60):
@@ -101,6 +145,20 @@ def test_a_hanging_compiler_gets_less_time_until_a_plan_compiles(tmp_path):
     # One slow plan does not keep the next one from being compiled.
     with mock.patch("riverbend.owner.compute.compiled_plans.COMPILER_TIMEOUT_SECONDS", 60):
         assert find_plan(plans, 50)
+
+
+def test_a_crash_for_one_instruction_set_leaves_the_others(tmp_path):
+    def compile_or_crash(source, name, _, compile_in_child=object_files.compile_in_child):
+        if name != "portable":
+            raise object_files.CompilerError
+        return compile_in_child(source, name, 60)
+
+    statistic, snapshot = make_statistic(PAIR_SQL), write_rows(generate_rows(0), tmp_path)
+    plan = compile_statistic(statistic, snapshot.schema)
+    code, limits = SimpleNamespace(statistic=statistic), PlanLimits(plan.duckdb_patient_seconds, 1)
+    with mock.patch.object(object_files, "compile_in_child", compile_or_crash):
+        plans = CompiledPlans(snapshot, tmp_path / "objects")
+        assert plans.find_plan(b"", SimpleNamespace(code=code, plan=plan, limits=limits))
 
 
 FEW_GROUPS_SQL = """WITH codes AS (SELECT DISTINCT patient_id, left(diagnosis_code, 3) AS code

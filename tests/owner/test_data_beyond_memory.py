@@ -114,11 +114,10 @@ class Hospital:
         with cluster.connect("rika") as rika, cluster.connect(f"{HOSPITAL}-owner-1") as owner:
             return owner.approve_request(rika.submit_request(REQUEST | changes).id).id
 
-    def check_answers(self, request_id):
+    def check_answers(self, request_id, ages=range(0, 100, 10)):
         with self.cluster.connect("rika") as rika:
             runs = {
-                age: rika.submit_run(request_id, {"age": age}, deadline_seconds=120)
-                for age in range(0, 100, 10)
+                age: rika.submit_run(request_id, {"age": age}, deadline_seconds=120) for age in ages
             }
             for age, run in runs.items():
                 expected = len({row["patient_id"] for row in self.rows if row["age"] >= age})

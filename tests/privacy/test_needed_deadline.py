@@ -5,8 +5,9 @@ import re
 import pytest
 
 from riverbend.client.reviews import review_plan
-from riverbend.engine.prediction import predict_execution
+from riverbend.engine.prediction import find_longer_deadline, predict_execution
 from riverbend.owner.compute.deadlines import compute_deadline_seconds
+from riverbend.protocol.schema import load_default_schema
 from riverbend.query.compiler import compile_statistic
 from tests.privacy.test_large_patients import PAIR_SQL, SCHEMA
 from tests.query.harness import make_statistic
@@ -49,3 +50,11 @@ def test_busy_hospital_whose_padding_has_outgrown_the_default_states_a_deadline_
     time, error = hospital.releases[work]
     assert time == work.arrival_time
     assert 1 < compute_deadline_seconds(error.padded_seconds) - hospital.get_wait(first) < 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB tests all pairs")
+def test_searched_join_with_a_text_of_a_number_fits_the_default_deadline():
+    sql = """SELECT count(*) FROM visits a WHERE total_cost::VARCHAR LIKE '%9' AND EXISTS (
+        FROM visits b WHERE b.patient_id = a.patient_id AND b.admit_date > a.admit_date)"""
+    schema = load_default_schema()
+    assert find_longer_deadline(compile_statistic(make_statistic(sql), schema), schema) is None

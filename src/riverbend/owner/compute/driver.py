@@ -47,6 +47,8 @@ _FIRST_PLANNING_SECONDS = 10.0
 _MAPPING_TIMEOUT_SECONDS = 10.0
 # The leader keeps this many of the most recently run statistics, and plans any other again.
 MAX_STATISTIC_COUNT = 4096
+# DuckDB executes a statistic for this long after most replicas have lacked its compiled code.
+DUCKDB_SECONDS = 60.0
 
 
 class _Plan(NamedTuple):
@@ -91,8 +93,9 @@ class ComputeDriver:
         self._plans = collections.OrderedDict[StatisticKey, _Plan]()
         # By CacheId, the array groups of the plans that _place_segments has seen.
         self._placed_groups: dict[str, set[int]] = {}
-        # The statistics whose compiled code has been missing on a majority of the replicas.
-        self._duckdb_keys: set[StatisticKey] = set()
+        # The statistics whose compiled code has been missing on a majority of the replicas, each
+        # with the time at which it is planned again.
+        self._duckdb_keys: dict[StatisticKey, float] = {}
         # Each is set when the first planning of its statistic has ended.
         self._planning_events: dict[StatisticKey, asyncio.Event] = {}
         self._working_set = WorkingSet(workers.arrays.get_selected_groups)
@@ -242,16 +245,21 @@ class ComputeDriver:
         arrival_time = self._last_run_time = self._loop.time()
         digest = self._code.get_request(run.request_id, task.dataset).code_digest
         key = self._build_key(task.dataset, digest, task.snapshot_id)
-        plan = self._find_plan(key) or await self._load_plan(key, run.request_id, run.researcher)
-        try:
-            return await self._compute_planned(task, run, key, plan, arrival_time, deadline)
-        except tasks.NotCompiledError:
-            # Some replica has compiled the plan, but those that could scan have not.
+        source = key, run.request_id, run.researcher
+        while True:
+            plan = self._find_plan(key) or await self._load_plan(*source)
+            try:
+                return await self._compute_planned(task, run, key, plan, arrival_time, deadline)
+            except tasks.NotCompiledError:
+                # Most replicas lack the code, or have a larger p than the one that planned it.
+                workers = [worker for worker in self._snapshot_ids if not worker.worker_index]
+                calls = (self._plan_statistic(*source, worker) for worker in workers)
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(_PLANNING_TIMEOUT_SECONDS):
+                        await asyncio.gather(*calls, return_exceptions=True)
             if self._plans.get(key) is plan:
                 del self._plans[key]
-                self._duckdb_keys.add(key)
-        plan = self._find_plan(key) or await self._load_plan(key, run.request_id, run.researcher)
-        return await self._compute_planned(task, run, key, plan, arrival_time, deadline)
+                self._duckdb_keys[key] = self._loop.time() + DUCKDB_SECONDS
 
     async def _compute_planned(
         self,
@@ -447,6 +455,9 @@ class ComputeDriver:
                 raise tasks.ExecutionError(describe_shortage(min_bytes, max_bytes))
 
     def _find_plan(self, key: StatisticKey) -> _Plan | None:
+        if key in self._duckdb_keys and self._duckdb_keys[key] <= self._loop.time():
+            del self._duckdb_keys[key]
+            self._plans.pop(key, None)
         if plan := self._plans.get(key):
             self._plans.move_to_end(key)
         return plan
@@ -459,6 +470,10 @@ class ComputeDriver:
             event = self._planning_events[key] = asyncio.Event()
             try:
                 await self._plan_statistic(key, request_id, researcher, None)
+            except tasks.NotCompiledError:
+                # The background may have planned it meanwhile.
+                if key not in self._plans:
+                    self._duckdb_keys[key] = self._loop.time() + DUCKDB_SECONDS
             finally:
                 self._planning_events.pop(key, None)
                 event.set()
