@@ -6,13 +6,14 @@ from unittest import mock
 import numpy as np
 
 from riverbend.storage import layout, segment
-from riverbend.storage.column_arrays import build_column_arrays, compute_ranks
+from riverbend.storage.column_arrays import build_column_arrays
 from riverbend.storage.format import (
     NARROW_SUFFIXES,
     OUTLIER_SUFFIXES,
     SPARSE_SUFFIXES,
     VALIDITY_SUFFIX,
 )
+from riverbend.storage.mapped_segment import compute_ranks
 
 
 def build_earlier_arrays(column, codes):

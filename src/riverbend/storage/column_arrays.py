@@ -8,11 +8,7 @@ import numpy as np
 
 from riverbend.storage.arrow_columns import Array
 from riverbend.storage.format import SPARSE_SUFFIXES, VALIDITY_SUFFIX, StoredColumn
-
-
-def compute_ranks(indexes: Array, length: int) -> Array:
-    """Return how many of the ascending indexes precede each word of a bitmap of `length` bits."""
-    return np.searchsorted(indexes, np.arange(0, length, 64)).astype("<u4")
+from riverbend.storage.mapped_segment import compute_ranks
 
 
 def build_column_arrays(column: StoredColumn, codes: Array) -> dict[str, Array]:

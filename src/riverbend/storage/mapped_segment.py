@@ -26,6 +26,11 @@ def compute_ordinals(offsets: NDArray[Any]) -> NDArray[np.int32]:
     return np.arange(starts[-1], dtype=np.int32) - np.repeat(starts[:-1], np.diff(starts))
 
 
+def compute_ranks(indexes: NDArray[Any], length: int) -> NDArray[Any]:
+    """Return how many of the ascending indexes precede each word of a bitmap of `length` bits."""
+    return np.searchsorted(indexes, np.arange(0, length, 64)).astype("<u4")
+
+
 def map_file(path: Path) -> mmap.mmap:
     """Return a read-only mapping of the file at path."""
     try:

@@ -11,7 +11,7 @@ from typing import BinaryIO
 import numpy as np
 
 from riverbend.storage.arrow_columns import Array
-from riverbend.storage.column_arrays import build_column_arrays, compute_ranks
+from riverbend.storage.column_arrays import build_column_arrays
 from riverbend.storage.encoding import PatientBlock, TableBlock
 from riverbend.storage.format import (
     ARRAY_ALIGNMENT,
@@ -23,6 +23,7 @@ from riverbend.storage.format import (
 )
 from riverbend.storage.huge_pages import HUGE_PAGE_BYTES
 from riverbend.storage.layout import Layout
+from riverbend.storage.mapped_segment import compute_ranks
 from riverbend.storage.sorting import sort_rows
 from riverbend.system.threads import ThreadPool
 

@@ -9,7 +9,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from riverbend.model.schema import Column, validate_schema
-from riverbend.storage.column_arrays import compute_ranks
 from riverbend.storage.format import (
     ARRAY_ALIGNMENT,
     LEAVES_SUFFIX,
@@ -29,7 +28,7 @@ from riverbend.storage.format import (
     get_bit_width,
     get_plane_count,
 )
-from riverbend.storage.mapped_segment import MappedSegment
+from riverbend.storage.mapped_segment import MappedSegment, compute_ranks
 from riverbend.storage.months import to_months
 from riverbend.system.errors import InvalidRequestError
 
