@@ -1,7 +1,7 @@
 """Runs all passes of the tests: `python -m tests.run [PYTEST_ARGUMENT...]`.
 
-On a large machine the timed tests run beside the others. The tests that only compute then have the
-idle scheduling policy, so they fill the cores that the timed ones leave, and delay none of them.
+On a large machine all passes run at once. The tests that only compute then have the idle scheduling
+policy, so they fill the cores that the others leave, and delay none of them.
 """
 
 import os
@@ -14,6 +14,8 @@ import pytest
 
 CORE_COUNT = len(os.sched_getaffinity(0))
 MIN_CONCURRENT_CORE_COUNT = 16
+# A test with the idle policy can wait for a core until the other passes end.
+IDLE_TIMEOUT_SECONDS = 1800
 
 
 def run_pass(name, worker_count, is_idle=False):
@@ -21,6 +23,7 @@ def run_pass(name, worker_count, is_idle=False):
     command = ["chrt", "--idle", "0"] if is_idle else []
     command += [sys.executable, "-m", "pytest", "-q", "-rfEs", f"--pass-name={name}"]
     command += [f"--numprocesses={worker_count}", "--no-loadscope-reorder", *sys.argv[1:]]
+    command += [f"--timeout={IDLE_TIMEOUT_SECONDS}"] if is_idle else []
     # Each process would otherwise start a busy-waiting thread for every core.
     environment = {"OPENBLAS_NUM_THREADS": "1"} | os.environ
     print(f"Starting the {name} tests", flush=True)
@@ -34,14 +37,15 @@ def run_pass(name, worker_count, is_idle=False):
 def run_passes():
     if CORE_COUNT < MIN_CONCURRENT_CORE_COUNT:
         passes = [("computing", CORE_COUNT), ("processes", CORE_COUNT), ("timed", 0)]
-        exit_codes = {run_pass(*arguments) for arguments in passes}
-    else:
-        core_count = min(CORE_COUNT, 32)
-        with ThreadPoolExecutor(1) as executor:
-            timed = executor.submit(run_pass, "timed", core_count // 8)
-            exit_codes = {run_pass("computing", core_count * 7 // 8, is_idle=True)}
-            exit_codes |= {run_pass("processes", core_count * 5 // 8), timed.result()}
-    return exit_codes
+        return {run_pass(*arguments) for arguments in passes}
+    core_count = min(CORE_COUNT, 32)
+    passes = [
+        ("timed", core_count // 8),
+        ("processes", core_count * 5 // 8),
+        ("computing", core_count * 6 // 8, True),
+    ]
+    with ThreadPoolExecutor(len(passes)) as executor:
+        return set(executor.map(lambda arguments: run_pass(*arguments), passes))
 
 
 if __name__ == "__main__":

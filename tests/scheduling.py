@@ -6,6 +6,7 @@ decides only the order and the size of the units, so a missing or outdated entry
 
 import collections
 import functools
+import gc
 import json
 import math
 import zlib
@@ -20,6 +21,7 @@ DURATIONS_PATH = Path(__file__).with_name("durations.json")
 DURATIONS = json.loads(DURATIONS_PATH.read_text())
 LONG_TEST_SECONDS = 15
 UNIT_SECONDS = 45
+GC_THRESHOLD = 20_000
 # Unless their file mentions a cluster, these tests only compute.
 COMPUTING_DIRECTORIES = (
     "aggregator",
@@ -107,6 +109,18 @@ def pytest_ignore_collect(collection_path, config):
     if pass_name and collection_path.match("test_*.py"):
         return pass_name not in list_pass_names(collection_path) or None
     return None
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_collection():
+    """The garbage collector would take a quarter of this time, and later revisit all modules."""
+    gc.disable()
+    try:
+        return (yield)
+    finally:
+        gc.freeze()
+        gc.set_threshold(GC_THRESHOLD)
+        gc.enable()
 
 
 def pytest_collection_modifyitems(config, items):

@@ -82,14 +82,15 @@ def test_duckdb_answers_without_the_compiler(fault, create_cluster, tmp_path, mo
 
 
 # As if a replica with a faster processor had made the first plan, and nothing else planned it.
-FASTER_PLANNER_PATCH = """from msgspec.structs import replace
+FASTER_PLANNER_PATCH = """import dataclasses
+    from msgspec.structs import replace
     def find_plan(*arguments, find_plan=compiled_plans.CompiledPlans.find_plan):
         plan, path = find_plan(*arguments), Path(__file__).with_name("planned")
         if path.exists():
             return plan
         path.touch()
         limits = replace(plan.limits, patient_seconds=plan.limits.patient_seconds / 2)
-        return compiled_plans.CompiledPlan(plan.statistic, limits)
+        return dataclasses.replace(plan, limits=limits)
     compiled_plans.CompiledPlans.find_plan = find_plan
 if "riverbend.owner" in sys.orig_argv:
     from riverbend.owner.compute import driver
