@@ -1,6 +1,6 @@
 """Runs all passes of the tests: `python -m tests.run [PYTEST_ARGUMENT...]`.
 
-On a large machine all passes run at once. The tests that only compute then have the idle scheduling
+On a large machine the tests that only compute run beside the others. They have the idle scheduling
 policy, so they fill the cores that the others leave, and delay none of them.
 """
 
@@ -39,13 +39,10 @@ def run_passes():
         passes = [("computing", CORE_COUNT), ("processes", CORE_COUNT), ("timed", 0)]
         return {run_pass(*arguments) for arguments in passes}
     core_count = min(CORE_COUNT, 32)
-    passes = [
-        ("timed", core_count // 8),
-        ("processes", core_count * 5 // 8),
-        ("computing", core_count * 6 // 8, True),
-    ]
-    with ThreadPoolExecutor(len(passes)) as executor:
-        return set(executor.map(lambda arguments: run_pass(*arguments), passes))
+    with ThreadPoolExecutor(1) as executor:
+        computing = executor.submit(run_pass, "computing", core_count * 3 // 4, is_idle=True)
+        exit_codes = {run_pass("timed", core_count * 3 // 16)}
+        return exit_codes | {run_pass("processes", core_count * 3 // 4), computing.result()}
 
 
 if __name__ == "__main__":
