@@ -178,7 +178,7 @@ def inject_faults(arguments: argparse.Namespace) -> int:
     """Apply this machine's part of one fault per burst, to the hub or the largest hospital."""
     cluster = LocalCluster(arguments.directory)
     hospital = _find_largest_hospital(cluster)
-    for kind in arguments.faults:
+    for number, kind in enumerate(arguments.faults, 1):
         start_time = join_barrier(arguments.barrier)
         fault = Fault(cluster, plan_fault(kind, arguments.fault_at), hospital)
         if is_target := kind != "none" and bool(fault.node_names):
@@ -189,9 +189,10 @@ def inject_faults(arguments: argparse.Namespace) -> int:
         join_barrier(arguments.barrier)
         if is_target:
             fault.restore_cluster()
-            wait_until_prepared(cluster)
-        if kind != "none":
+        if kind != "none" and number < len(arguments.faults):
             time.sleep(arguments.settling_seconds)
+            # Only the leader's machine knows that a restarted follower is still loading.
+            wait_until_prepared(cluster)
     return 0
 
 
