@@ -88,6 +88,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Consensus: the core, recovery and failure detection](consensus.md)
 - [Deleting deferred applies and the private TLS handles](deferred-applies-and-tls-handles.md)
 - [Failover from a silent machine](failover.md)
+- [Faults in the middle of Burst, in 0.6](faults-0.6.md)
 - [A proof of the disk at an orderly shutdown](shutdown-proofs.md)
 - [Handing over from a slow leader](slow-leaders.md)
 - [Firewalls, proxies, host names, full logs and narrow links](hospital-networks.md)
