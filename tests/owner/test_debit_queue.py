@@ -12,11 +12,15 @@ from msgspec.structs import replace
 from riverbend.owner.leader.debit_queue import DebitQueue
 from riverbend.owner.leader.envelopes import Sender
 from riverbend.owner.leader.fair_queue import FairQueue
+from riverbend.owner.leader.link_estimator import LinkEstimator
+from riverbend.owner.leader.receipts import ReceiptBuilder
+from riverbend.owner.leader.reports import ReportStream
+from riverbend.owner.leader.uploads import EnvelopeUploader
 from riverbend.owner.state.commands import OwnerCommand, RaiseSlot
 from riverbend.protocol.closures import RunRecord
 from riverbend.protocol.encoding import decode_union, encode
 from riverbend.system.errors import UnavailableError
-from tests.owner.state_harness import DATASET, UNIT, OwnerHarness, build_run
+from tests.owner.state_harness import DATASET, SENDER, UNIT, OwnerHarness, build_run
 
 
 @contextlib.asynccontextmanager
@@ -63,6 +67,24 @@ def test_verdicts_share_an_entry_with_the_holds_that_they_make_room_for():
             assert await asyncio.gather(*results[:6]) == ["held"] * 6
             sizes = [(len(batch.settle.verdicts), len(batch.holds)) for batch in batches]
             assert sizes == [(0, 2), (0, 2), (4, 2)]
+
+    asyncio.run(check())
+
+
+def test_envelopes_make_room_for_holds_when_they_leave_and_not_only_with_their_verdicts():
+    async def check():
+        async with submit_holds(8, UNIT // 4, {}) as (state, queue, results, _):
+            await results[1]
+            link = mock.Mock(get_time=lambda: 0.0, estimator=LinkEstimator())
+            link.tasks.create_task = lambda delivery: delivery.close()
+            receipts = ReceiptBuilder(state, lambda *_: None, state.ledger.position)
+            uploader, queue.sender.id = EnvelopeUploader(link, mock.Mock()), SENDER
+            stream = ReportStream(state, link, 1, queue, receipts, uploader)
+            for expected_count in (2, 4):
+                for _ in range(20):
+                    await asyncio.sleep(0)
+                assert sum(result.done() for result in results) == expected_count
+                stream._start_report()
 
     asyncio.run(check())
 

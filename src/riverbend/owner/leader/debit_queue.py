@@ -129,9 +129,13 @@ class DebitQueue:
     def resume_work(self) -> None:
         """Try the waiting holds and the next report, because the hub has answered."""
         # Holds wake first. Receipts of expired runs could otherwise take every free report.
+        self.retry_holds()
+        self.needs_report.set()
+
+    def retry_holds(self) -> None:
+        """Try the waiting holds. Each envelope that leaves makes room for them in the window."""
         if self._has_holds():
             self._is_due.set()
-        self.needs_report.set()
 
     def start_session(self, session_id: bytes) -> None:
         """Drop the replies to an earlier session, whose positions may be of another history."""

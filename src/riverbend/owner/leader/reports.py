@@ -204,6 +204,8 @@ class ReportStream:
         self._add_padding(claims)
         delivery = self._deliver_report(report, receipts.position, claims, charges, is_awaited)
         self._link.tasks.create_task(delivery)
+        if charges:
+            self._queue.retry_holds()
         return True
 
     def _build_claims(self) -> tuple[dict[int, Answer], collections.Counter[str]]:
