@@ -1,20 +1,27 @@
 """Whether a researcher's waits tell apart two hospitals that differ by one large patient.
 
 An AUC is the share of pairs of waits in which the hospital with the patient was slower. 0.5 means
-that the waits reveal nothing, and 0 or 1 that one wait suffices. Each trial has its own statistic,
-since one random overrun lengthens all later waits for a statistic.
+that the waits reveal nothing, and 0 or 1 that one wait suffices. Each trial has its own statistic.
+
+The same trials first run on a control cluster, whose hospitals reply when their scans end. An
+observation that cannot find the patient there is inconclusive.
 """
 
 import argparse
 import asyncio
 import itertools
+import math
+import os
 import statistics
+import sys
 import tempfile
 import time
 from collections.abc import Awaitable, Callable
 from decimal import Decimal
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
+from unittest import mock
 
 import pyarrow
 import pyarrow.parquet
@@ -41,9 +48,39 @@ _LINEAR_SQL = """
 """
 _PROBE_SQL = "SELECT count(*) FROM visits WHERE visit_type = 'emergency'"
 _QUEUED_COPY_COUNT = 6
-_SHORT_DEADLINE_SECONDS = 0.08
-# A long job starts after 0.25 s, and the probe has to arrive during its scan.
-_PROBE_DELAY_SECONDS = 0.3
+# An AUC differs from 0.5 if it is this many standard errors away, which 0.3% are by chance.
+_MIN_ERROR_COUNT = 3
+_CONTROL_PATCH = """
+import sys
+
+if "riverbend.owner" in sys.orig_argv:
+    from riverbend.owner.compute.rounds import gate
+
+    gate.draw_overrun = lambda seconds, *_: (seconds, None)
+"""
+
+
+class _Comparison(NamedTuple):
+    """The waits of each trial."""
+
+    without_patient: tuple[float, ...]
+    with_patient: tuple[float, ...]
+
+    def compute_auc(self) -> float:
+        pairs = itertools.product(self.without_patient, self.with_patient)
+        return statistics.mean((a < b) + (a == b) / 2 for a, b in pairs)
+
+    def compute_error(self) -> float:
+        """Return the standard error of the AUC of two equal distributions."""
+        return math.sqrt((2 * len(self.with_patient) + 1) / 12) / len(self.with_patient)
+
+    def is_distinct(self) -> bool:
+        return abs(self.compute_auc() - 0.5) >= _MIN_ERROR_COUNT * self.compute_error()
+
+    def describe_waits(self) -> str:
+        first, second = (statistics.median(waits) * 1000 for waits in self)
+        auc = f"{self.compute_auc():.2f} ± {self.compute_error():.2f}"
+        return f"median {first:.0f} ms without the patient, {second:.0f} ms with her; AUC {auc}"
 
 
 def _write_datasets(
@@ -72,7 +109,9 @@ async def _measure_wait(
     return time.monotonic() - started_at if result.contributors else deadline_seconds
 
 
-async def _compare_hospitals(cluster: LocalCluster, trial_queries: list[str]) -> None:
+async def _compare_hospitals(
+    cluster: LocalCluster, trial_queries: list[str]
+) -> dict[str, _Comparison]:
     fields = {"title": "Wait", "purpose": "Benchmark", "max_rows_per_patient": 1}
     requests = {
         ("", sql): fields | {"sql": sql, "epsilon": Decimal("1e-6")}
@@ -87,48 +126,57 @@ async def _compare_hospitals(cluster: LocalCluster, trial_queries: list[str]) ->
                 for _ in range(_QUEUED_COPY_COUNT)
             )
         )
-        await asyncio.sleep(_PROBE_DELAY_SECONDS)
         seconds = await _measure_wait(client, probe_id, dataset)
         await asyncio.gather(*(client.wait_for_result(run.id) for run in runs))
         return seconds
 
+    async def compare_waits(observe: Callable[[str, str], Awaitable[float]]) -> _Comparison:
+        trials = []
+        for index, request_id in enumerate(trial_ids):
+            # The hospital that is asked first alternates.
+            step = 1 if index % 2 else -1
+            waits = (observe(request_id, dataset) for dataset in cluster.datasets[::step])
+            trials.append((await asyncio.gather(*waits))[::step])
+        return _Comparison(*zip(*trials[1:], strict=True))
+
     async with connect_user(cluster, "rika") as client:
-        observations: dict[str, Callable[[str, str], Awaitable[float]]] = {
-            "wait": partial(_measure_wait, client),
-            "deadline": partial(_measure_wait, client, deadline_seconds=_SHORT_DEADLINE_SECONDS),
-            "probe": measure_probe,
-        }
-        for name, observe in observations.items():
-            trials = []
-            for index, request_id in enumerate(trial_ids):
-                # The hospital that is asked first alternates.
-                step = 1 if index % 2 else -1
-                waits = (observe(request_id, dataset) for dataset in cluster.datasets[::step])
-                trials.append((await asyncio.gather(*waits))[::step])
-            smaller, larger = zip(*trials[1:], strict=True)
-            auc = statistics.mean(
-                (a < b) + (a == b) / 2 for a, b in itertools.product(smaller, larger)
-            )
-            print(
-                f"{name}: median {statistics.median(smaller) * 1000:.0f} ms without the patient, "
-                f"{statistics.median(larger) * 1000:.0f} ms with her; AUC {auc:.2f}",
-                flush=True,
-            )
+        waits = await compare_waits(partial(_measure_wait, client))
+        # The deadline lies between the two hospitals' usual waits.
+        seconds = statistics.mean(map(statistics.median, waits))
+        deadlines = await compare_waits(partial(_measure_wait, client, deadline_seconds=seconds))
+        return {"wait": waits, "deadline": deadlines, "probe": await compare_waits(measure_probe)}
+
+
+def _compare_in_new_cluster(paths: list[str], queries: list[str]) -> dict[str, _Comparison]:
+    settings = ClusterSettings(hospital_count=2, researcher_count=0, data_files=paths)
+    with create_temporary_cluster(settings) as cluster, cluster.run():
+        return asyncio.run(_compare_hospitals(cluster, queries))
+
+
+def _report_verdicts(controls: dict[str, _Comparison], results: dict[str, _Comparison]) -> bool:
+    """Print each observation, and tell whether one is conclusive and none finds the patient."""
+    verdicts = set()
+    for name, result in results.items():
+        verdict = "hidden" if controls[name].is_distinct() else "inconclusive"
+        verdicts.add(verdict := "FOUND" if result.is_distinct() else verdict)
+        print(f"{name}: {verdict}; {result.describe_waits()}")
+        print(f"  control: {controls[name].describe_waits()}")
+    return "hidden" in verdicts and "FOUND" not in verdicts
 
 
 def main() -> None:
     """Run the benchmark."""
     parser = argparse.ArgumentParser(prog="python -m benchmarks.answer_time", description=__doc__)
-    parser.add_argument("--rows", type=parse_count, default=2_000_000)
+    parser.add_argument("--rows", type=parse_count, default=200_000)
     parser.add_argument("--patient-rows", type=parse_count, default=1500)
     parser.add_argument(
         "--patients",
         type=parse_count,
         default=1,
-        help="as a control, add so many patients that the waits must differ",
+        help="add a group; with --linear, the control cannot find a single patient",
     )
-    parser.add_argument("--function", choices=("avg", "median"), default="median")
-    parser.add_argument("--trials", type=parse_count, default=12)
+    parser.add_argument("--function", choices=("avg", "median"), default="avg")
+    parser.add_argument("--trials", type=parse_count, default=20)
     parser.add_argument("--linear", action="store_true", help="aggregate visits instead of pairs")
     arguments = parser.parse_args()
     template = _LINEAR_SQL if arguments.linear else _PAIR_SQL
@@ -137,9 +185,12 @@ def main() -> None:
         paths = _write_datasets(
             Path(directory), arguments.rows, arguments.patient_rows, arguments.patients
         )
-        settings = ClusterSettings(hospital_count=2, researcher_count=0, data_files=paths)
-        with create_temporary_cluster(settings) as cluster, cluster.run():
-            asyncio.run(_compare_hospitals(cluster, queries))
+        Path(directory, "sitecustomize.py").write_text(_CONTROL_PATCH)
+        search_path = os.pathsep.join(filter(None, [directory, os.environ.get("PYTHONPATH")]))
+        with mock.patch.dict(os.environ, PYTHONPATH=search_path):
+            controls = _compare_in_new_cluster(paths, queries)
+        results = _compare_in_new_cluster(paths, queries)
+    sys.exit(not _report_verdicts(controls, results))
 
 
 if __name__ == "__main__":
