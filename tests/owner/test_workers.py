@@ -19,6 +19,7 @@ from riverbend.owner.compute import supervisor, tasks
 from riverbend.owner.compute.approved_code import ApprovedCode
 from riverbend.owner.compute.arrays.cache import ArrayCache
 from riverbend.owner.compute.plan_cache import select_plan_groups
+from riverbend.owner.compute.rounds.sealing import select_runs
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.protocol.documents import RequestDocument, RunDocument, compute_request_id
 from riverbend.protocol.encoding import Signed, decode, encode
@@ -173,8 +174,12 @@ def test_requests_with_equal_code_share_a_batch_and_every_split_gives_equal_valu
             total = replace(batch, exact_parts=exact_parts, part_versions=versions)
             assert await study.compute_values(workers, total, 1) == expected
             reply = await study.run_task(workers, replace(batch, omits_candidates=True))
-            shared = replace(second, exact_parts=[reply.exact_values], skipped_run_counts=(1, 0))
+            shared = select_runs(replace(batch, exact_parts=[reply.exact_values]), 1, 2)
             assert await study.compute_values(workers, shared, 1) == expected[1:]
+            forged = [replace(run, signature=bytes(64)) for run in batch.runs]
+            for task in (parts[0], total):
+                with pytest.raises(PermissionDeniedError):
+                    await study.run_task(workers, replace(task, runs=forged))
             # A part from other software may have other exact values, so the noise must not repeat.
             mixed = replace(total, part_versions=[b"other", *versions[1:]])
             mixed_values = await study.compute_values(workers, mixed)

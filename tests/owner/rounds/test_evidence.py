@@ -139,3 +139,10 @@ def test_savings_get_the_larger_of_a_days_deposits_and_its_accrual():
     terms = evidence.ACCOUNT_TERMS["rounds/ordinary"]
     daily_evidence = terms.yearly_evidence / 366
     assert daily_evidence / 2 < measure_inflow(0) < measure_inflow(400) < 1.1 * daily_evidence
+
+
+def test_urgent_round_without_savings_stakes_its_deposit():
+    account = evidence.EvidenceAccount(TERMS["rounds/wide"], lambda: 0, float)
+    account._savings = 0.0
+    stake = account.quote_stake(1, math.inf, math.inf)
+    assert stake.evidence == stake.deposit

@@ -155,8 +155,6 @@ class ComputePartials(Call[Computed], frozen=True):
     timeout_seconds: _Seconds = 1.0
     # The engine versions that computed exact_parts.
     part_versions: list[bytes] = []
-    # How many other runs' values precede and follow those of runs in each of exact_parts.
-    skipped_run_counts: tuple[Count, Count] = (0, 0)
     # The CPU time that compiling the plan may take, or 0 for no limit. The other tasks have it too.
     max_compilation_seconds: _Seconds = 0.0
     # By run id: the epsilon of the noise, for each run that refines stored draws.

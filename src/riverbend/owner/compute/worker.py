@@ -66,7 +66,8 @@ _Result = TypeVar("_Result")
 class _CheckedRun:
     payload: bytes
     document: RunDocument
-    signer: Identity
+    # None in a part that has not verified the signature.
+    signer: Identity | None
     parameters: Parameters
 
 
@@ -80,13 +81,11 @@ class _CheckedTask:
 
 
 def _add_parts(task: tasks.ComputePartials, value_count: int) -> ExactValues:
-    first_index, following_count = task.skipped_run_counts
-    run_count = first_index + len(task.runs) + following_count
-    byte_count = run_count * value_count * np.dtype(np.int64).itemsize
+    byte_count = len(task.runs) * value_count * np.dtype(np.int64).itemsize
     if any(len(part) != byte_count for part in task.exact_parts):
         raise tasks.ExecutionError(f"each of exact_parts must have {byte_count} bytes")
     parts = [np.frombuffer(part, np.int64) for part in task.exact_parts]
-    return list(np.sum(parts, 0).reshape(run_count, -1)[first_index:][: len(task.runs)])
+    return list(np.sum(parts, 0).reshape(len(task.runs), -1))
 
 
 def _encode_outcome(outcome: tasks.Computed | RiverbendError) -> tuple[bytes, bytes]:
@@ -247,7 +246,7 @@ class _Worker:
                 raise tasks.ExecutionError(
                     "the task's array_groups lack a group that its plan reads"
                 )
-        runs = [self._check_run(signed, statistic.code) for signed in task.runs]
+        runs = [self._check_run(signed, statistic.code, task.part_index) for signed in task.runs]
         return _CheckedTask(task, plans, statistic, compiled, runs)
 
     def _build_reply(self, checked: _CheckedTask, outcome: ScanOutcome) -> tasks.Computed:
@@ -271,9 +270,14 @@ class _Worker:
             )
         return tasks.Computed(candidates, b"", *fields)
 
-    def _check_run(self, signed: Signed, code: tasks.Code) -> _CheckedRun:
-        """The node has checked the run against its request."""
-        run, signer = verify_run(self._credentials, signed)
+    def _check_run(self, signed: Signed, code: tasks.Code, part_index: int) -> _CheckedRun:
+        """The node has checked the run against its request.
+
+        The first part and the sealing verify its signature. Other parts yield no candidate.
+        """
+        run, signer = decode(signed.payload, RunDocument), None
+        if not part_index:
+            run, signer = verify_run(self._credentials, signed)
         parameters = decode_parameters(code.statistic.parameters, run.parameters)
         return _CheckedRun(signed.payload, run, signer, parameters)
 
@@ -285,6 +289,7 @@ class _Worker:
         salt: bytes,
         engine_version: bytes,
     ) -> Candidate:
+        assert run.signer, "a candidate needs a verified run"
         document, plaintext, envelope_key = seal_values(
             noised_values,
             salt,

@@ -18,15 +18,18 @@ from riverbend.owner.compute.rounds.queue import Batch
 from riverbend.owner.compute.rounds.quotes import Demand, quote_round
 
 # The time of a part outside its scan, and the least that its scan should take.
-PART_OVERHEAD_SECONDS, _MIN_PART_SECONDS = 0.0005, 0.004
+PART_OVERHEAD_SECONDS, _MIN_PART_SECONDS = 0.0005, 0.0012
+# That least time for the only scan of a round, and from this slowdown on, where cores are scarce.
+_COARSE_PART_SECONDS, _CONTENDED_SLOWDOWN = 0.004, 3
+# Each part adds to the noise of a CPU time, so an only scan that needs a measurement has this.
+_MEASURED_PART_SECONDS = 0.008
 # Parts are balanced as if each took this many deviations longer than its estimate.
 _DEVIATION_COUNT = 0.5
-# The last of several workers with equal loads is this many deviations late.
-_LAST_DEVIATION_COUNT = 1.5
-# Each part adds to the noise of a measurement, so a scan that needs one has parts of this length.
-_MEASURED_PART_SECONDS = 0.008
+# The last of several workers with equal loads is about this many deviations late, since the errors
+# of estimates have a long tail.
+_LAST_DEVIATION_COUNT = 3
 # A part is not split if it takes this share of a worker's load: a coarse and a fine choice.
-_COARSE_SHARE, _FINE_SHARE = 1 / 3, 1 / 10
+_COARSE_SHARE, _FINE_SHARE = 1 / 3, 1 / 25
 
 
 @dataclass(slots=True)
@@ -109,8 +112,7 @@ def _split_requests(
     while heap and -heap[0][0] > min_seconds:
         negated_seconds, index = heapq.heappop(heap)
         request, count = requests[index], counts[index]
-        seconds = _MEASURED_PART_SECONDS * request.batch.statistic.cost.needs_measurement()
-        if -negated_seconds < max(seconds, request.get_setup_seconds()):
+        if -negated_seconds < request.get_setup_seconds():
             continue
         share = request.get_part_share(count)
         for new_count in range(count + 1, min(request.max_part_count, count + spare_count) + 1):
@@ -194,7 +196,11 @@ def choose_assignment(
     quote = quote_round([requests[0].batch.statistic], demand)
     delay_ratio = quote.expected_seconds / shift / slowdown
     # On contended cores, each further part may wait for a core and so delay the round.
-    min_seconds, load_seconds = _MIN_PART_SECONDS * slowdown, sum(durations) / worker_count
+    is_coarse = len(requests) == 1 or slowdown >= _CONTENDED_SLOWDOWN
+    min_seconds = slowdown * (_COARSE_PART_SECONDS if is_coarse else _MIN_PART_SECONDS)
+    if len(requests) == 1 and requests[0].batch.statistic.cost.needs_measurement():
+        min_seconds = max(min_seconds, _MEASURED_PART_SECONDS)
+    load_seconds = sum(durations) / worker_count
     depth = math.ceil(len(requests) / worker_count)
     choices = [(depth, _COARSE_SHARE), (depth + 1, _COARSE_SHARE), (len(requests), _FINE_SHARE)]
     candidates = {

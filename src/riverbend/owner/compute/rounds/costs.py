@@ -8,7 +8,7 @@ from riverbend.owner.compute.tasks import PlanLimits
 # The first estimate of a run's CPU time for each segment, and its deviation as a multiple of that.
 _PRIOR_SEGMENT_SECONDS, _PRIOR_DEVIATION_FACTOR = 0.003, 2
 # That multiple for a plan that states its own first estimate.
-_PLAN_DEVIATION_FACTOR = 0.5
+_PLAN_DEVIATION_FACTOR = 1.0
 # The deviation among a statistic's runs, as a share of their mean.
 _RUN_DEVIATION_SHARE = 0.18
 # A measurement replaces the estimate if it differs by this many deviations of its noise, plus this

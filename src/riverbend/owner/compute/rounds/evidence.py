@@ -164,8 +164,8 @@ class EvidenceAccount:
             sensitivity_seconds / terms.unit_sensitivity_seconds, _SENSITIVITY_EXPONENT
         )
         share *= math.pow(deposit_count, _DEPOSIT_EXPONENT)
-        savings = max(self._savings, 0)
-        savings = min(share * min(savings, _AMPLE_SHARE * self._get_max_savings()), savings)
+        if savings := max(self._savings, 0):
+            savings = min(share * min(savings, _AMPLE_SHARE * self._get_max_savings()), savings)
         evidence = deposit + _MAX_STAKED_SHARE * savings
         if sensitivity_seconds < math.inf:
             evidence = min(evidence, _MAX_USUAL_STAKE)

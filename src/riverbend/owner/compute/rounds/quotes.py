@@ -16,7 +16,7 @@ _PADDING_FACTOR, _DEVIATION_COUNT = 1.05, 0.5
 _MIN_SCALE_SECONDS, _LOAD_SCALE_SHARE, _DEVIATION_SCALE_SHARE = 0.0006, 0.01, 0.1
 _WAIT_SCALE_SHARE = 0.4
 # Each level's margin has this many more of its scales than the one below, and at most this scale.
-_LEVEL_MARGIN_SCALE_COUNT, _MAX_LEVEL_SCALE_SECONDS = 2, 0.5
+_LEVEL_MARGIN_SCALE_COUNT, _MAX_LEVEL_SCALE_SECONDS = 3.5, 0.5
 # A replica's slowdown counts as waits only beyond this, since rare stalls alone cause that.
 _IGNORED_SLOWDOWN = 1.3
 # The time of a node's messages to and from its workers.
