@@ -52,6 +52,18 @@ Other sets fell from 22.3 to 7.3 ms (`holdout`), 13.7 to 6.2 (`examples`) and, o
 
 The rows with a limit apply the node's ranking to the measured times. Ranking by the measured gains instead would give 5.4, 17.6 and 12.4, so the guesses cost little. Choosing a layout takes a worker about 8 ms.
 
+## At full size
+
+On separate machines, with `validation`, a partial's scan fell from 24 to 9.3 ms, and the largest hospital's from 0.40 to 0.15 ns per row. That includes the new heavy tiles, and is one start.
+But that hospital's preparation grew from about 95 to 161 s, and a restarted node needed 119 s to derive its layouts again.
+
+| Change | Effect |
+|---|---|
+| One process derives a segment of about six layouts, and is padded for their sum | 0.6 padded s for a layout and segment, where each had 1.7 s for the case that every row passes. In 18 such batches on a saturated machine, one took 90% of its padded time and the others at most 64%. |
+| Layouts stay in the descriptor store, and are verified after the other tiles | A restart derives nothing. |
+
+Neither has been measured at full size. Batches of filters that most rows pass can be late, and then lengthen the loads of their size class, which include those of whole segments.
+
 ## What stands in the way
 
 1. **Nominal sizes.** Real layouts take a fifth of what they count as, so the largest hospital holds about 12 where all would fit.
@@ -71,4 +83,4 @@ The rows with a limit apply the node's ranking to the measured times. Ranking by
 | Storing windows, joins or aggregates that read no parameter | In `validation`, every such operator is above a filter with a parameter, except one side of one join. It would also need a second kernel and a second p for each plan. |
 | Filtering with the kernels or DuckDB | Sets of values need only one table lookup for each column, whatever the SQL, so one padded time fits all plans. Regular expressions on private texts are what they miss. |
 | Gathering all columns at once when base tiles are derived | The gathers are 0.7 of a segment's 1.1 CPU s. Packing the columns into records would save an estimated 0.3 s, and need 0.3 GB more in each process. |
-| Deriving beside runs, at a low priority | Its duration would slow the scans, and a burst would make it late. The price is that a node with a round in every 2 s derives nothing. |
+| Deriving beside runs, at a low priority | Its duration would slow the scans, and a burst would make it late. The price is that a node with a round in every 5 s derives nothing. |

@@ -1,7 +1,9 @@
 """A node derives filtered layouts while it is idle, in spare memory, and no run waits for them."""
 
 import asyncio
+import collections
 import math
+import os
 import signal
 import socket
 import subprocess
@@ -16,7 +18,7 @@ from riverbend.engine.compiled.filters.choice import choose_layout
 from riverbend.engine.reference import executor as reference
 from riverbend.node.children import ChildTemplate
 from riverbend.owner.compute import tasks
-from riverbend.owner.compute.arrays import cache, filtered_loader
+from riverbend.owner.compute.arrays import cache, filtered_loader, kept_chunks, selection_file
 from riverbend.owner.compute.arrays.load_padding import LoadPadding
 from riverbend.owner.compute.arrays.worker_chunks import WorkerChunks
 from riverbend.query.compiler import compile_statistic
@@ -30,7 +32,7 @@ from tests.engine.compiled.harness import compile_here
 from tests.owner.test_data_beyond_memory import MEMORY_PATCH, Hospital
 from tests.owner.test_sealed_arrays import Replica
 from tests.owner.test_sealed_arrays import skip_padding as skip_padding
-from tests.owner.test_sealed_tiles import AGE_TILES
+from tests.owner.test_sealed_tiles import AGE_TILES, FakeStore
 from tests.query.harness import make_statistic
 
 SEGMENT_COUNT = 4
@@ -155,7 +157,8 @@ def test_nominal_sizes_and_priorities_decide_what_is_kept_and_how_long_it_takes(
     node = Node(tmp_path, 2)
     asyncio.run(offer_in_turn())
     assert {key[2] for key in node.evicted_keys} == {create_layout(50).compute_id()}
-    assert (len(no_delays), len(set(no_delays))) == (2 * 3 * SEGMENT_COUNT, 2)
+    # A batch of two layouts and then one of the third, each derived and sealed in every segment.
+    assert sorted(collections.Counter(no_delays).values()) == [SEGMENT_COUNT] * 4
 
 
 @pytest.mark.usefixtures("no_delays")
@@ -248,6 +251,39 @@ def test_damaged_rows_give_no_layout(tmp_path):
     assert not asyncio.run(offer_layout())
     assert set(damaged_ids) == {node.cache_id}
     assert all(key[1] for key in node.arrays.list_filtered_keys())
+
+
+@pytest.mark.usefixtures("no_delays")
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_the_next_process_has_the_intact_chunks_without_a_leader(tmp_path, monkeypatch, is_damaged):
+    async def derive_layout():
+        await node.select_tiles()
+        assert await node.offer_layouts({layout: 1})
+
+    async def restart_node():
+        node.replica.store.on_start()
+        await arrays._filtered_recovery
+        while arrays.is_loading():
+            await asyncio.sleep(0.01)
+        return sorted(key[1] for key in arrays.list_filtered_keys() if arrays.is_loaded(key))
+
+    store = FakeStore()
+    monkeypatch.setattr(kept_chunks, "DescriptorStore", lambda _: store)
+    monkeypatch.setattr(cache, "is_small_snapshot", lambda _: False)
+    node, layout = Node(tmp_path, 1), create_layout(50)
+    asyncio.run(derive_layout())
+    assert selection_file.read_filtered_groups(node.replica.config.verification_directory)
+    if is_damaged:
+        name = node.arrays._kept_chunks._names[node.cache_id, 0, layout.compute_id()]
+        size = os.fstat(store.descriptors[name]).st_size
+        store.remove_descriptor(name)
+        store.descriptors[name] = os.memfd_create("test", os.MFD_ALLOW_SEALING)
+        os.ftruncate(store.descriptors[name], size)
+    arrays = node.replica.create_cache(TILE_BYTES + LAYOUT_BYTES)
+    arrays.start_tile_writer = None
+    assert asyncio.run(restart_node()) == list(range(is_damaged, SEGMENT_COUNT))
+    assert len(arrays.list_filtered_keys()) == SEGMENT_COUNT - is_damaged
+    assert len(store.descriptors) == SEGMENT_COUNT * (len(AGE_TILES) + 1) - is_damaged
 
 
 def test_a_prepared_hospital_answers_from_the_layout(create_cluster, tmp_path, monkeypatch):

@@ -28,8 +28,8 @@ class TileTask(msgspec.Struct, frozen=True):
     checksum_path: str
     segment_index: int
     groups: Sequence[ArrayGroup]
-    # If set, the only group has all arrays of this layout.
-    filtered_layout: FilteredLayout | None = None
+    # If there are any, each group has all arrays of one of these.
+    filtered_layouts: Sequence[FilteredLayout] = ()
 
 
 class DerivedChunks(msgspec.Struct, frozen=True):

@@ -23,7 +23,7 @@ from riverbend.storage.sealed_chunks import EXHAUSTION_ERRORS
 from riverbend.storage.snapshot import Snapshot, read_manifest
 from riverbend.storage.tiles.builder import TileBuilder
 from riverbend.storage.tiles.chunks import COUNT_BYTES, DerivedChunks, TileTask
-from riverbend.storage.tiles.filtered_layouts import DESCRIPTION_NAME
+from riverbend.storage.tiles.filtered_layouts import DESCRIPTION_NAME, FilteredLayout
 from riverbend.storage.tiles.layouts import list_tile_layouts
 from riverbend.storage.tiles.tile_set import Arrays, encode_arrays
 from riverbend.system.processes import receive_descriptors
@@ -53,11 +53,11 @@ def _write_chunks(task: TileTask, descriptors: list[int]) -> Iterator[CheckedRan
     for table in snapshot.tile_source.tables.values():
         for index, segment in enumerate(table.segments):
             segment.read_range = functools.partial(_read_checked_range, task, snapshot, index)
-    if task.filtered_layout:
-        builder = TileBuilder(snapshot.tile_source, task.segment_index, task.filtered_layout)
-        description = np.frombuffer(msgspec.msgpack.encode(task.filtered_layout), np.uint8)
-        arrays = builder.build_all_arrays() | {DESCRIPTION_NAME: description}
-        yield _write_arrays(descriptors[0], arrays, is_huge=True)
+            if task.filtered_layouts:
+                segment.read_range = functools.cache(segment.read_range)
+    if task.filtered_layouts:
+        for filtered, descriptor in zip(task.filtered_layouts, descriptors, strict=True):
+            yield _write_filtered_layout(snapshot, task.segment_index, filtered, descriptor)
         return
     pairs = zip(task.groups, descriptors, strict=True)
     for number, targets in itertools.groupby(pairs, lambda item: item[0].layout_number):
@@ -70,6 +70,14 @@ def _write_chunks(task: TileTask, descriptors: list[int]) -> Iterator[CheckedRan
                 table_name = snapshot.schema.list_tables()[group.table_index].table
                 arrays = builder.build_arrays(table_name, group.column)
             yield _write_arrays(descriptor, arrays, uses_huge_pages(snapshot.manifest, group))
+
+
+def _write_filtered_layout(
+    snapshot: Snapshot, segment_index: int, layout: FilteredLayout, descriptor: int
+) -> CheckedRange:
+    arrays = TileBuilder(snapshot.tile_source, segment_index, layout).build_all_arrays()
+    arrays[DESCRIPTION_NAME] = np.frombuffer(msgspec.msgpack.encode(layout), np.uint8)
+    return _write_arrays(descriptor, arrays, is_huge=True)
 
 
 def _write_arrays(descriptor: int, arrays: Arrays, is_huge: bool) -> CheckedRange:
@@ -102,7 +110,7 @@ def serve_tile_task(stream: socket.socket) -> None:
             task = msgspec.json.decode(content, type=TileTask)
             # The end of the process, which frees its memory, need not delay the load.
             stream.sendall(msgspec.json.encode(_execute_task(task, descriptors)) + b"\n")
-            if task.filtered_layout:
+            if task.filtered_layouts:
                 # The node ends this process at a public time, or else closes its stream.
                 poller = select.poll()
                 poller.register(stream, select.POLLHUP)

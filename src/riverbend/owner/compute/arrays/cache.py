@@ -17,9 +17,14 @@ from typing import NoReturn
 
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.arrays.filtered_loader import FilteredLoader
-from riverbend.owner.compute.arrays.kept_chunks import KeptChunks, RecoveredChunk
+from riverbend.owner.compute.arrays.kept_chunks import MAX_KEPT_COUNT, KeptChunks, RecoveredChunk
 from riverbend.owner.compute.arrays.load_padding import LoadPadding, create_mapping_padding
-from riverbend.owner.compute.arrays.selection_file import read_selections, write_selections
+from riverbend.owner.compute.arrays.selection_file import (
+    read_filtered_groups,
+    read_selections,
+    write_filtered_groups,
+    write_selections,
+)
 from riverbend.owner.compute.memory_shares import (
     choose_data_bytes,
     choose_worker_count,
@@ -56,7 +61,7 @@ _SMALL_LOAD_SHARE = 1 / 4
 # Verifying a chunk of the previous process takes this share of the time of a load.
 _RECOVERY_SHARE = 1 / 4
 # Those that no load has claimed are freed after this time.
-_RECOVERY_SECONDS = 30.0
+_RECOVERY_SECONDS, _RECOVERY_POLL_SECONDS = 30.0, 0.1
 # Half of Linux's default vm.max_map_count.
 _MAX_CHUNK_COUNT = 32_000
 # A locked chunk takes two descriptors, and the node needs others for its connections and files.
@@ -110,6 +115,8 @@ class ArrayCache:
         self._selection_directory = config.verification_directory
         self._has_leader_selected = False
         self._preloading: asyncio.Task[None] | None = None
+        self._filtered_recovery: asyncio.Task[None] | None = None
+        self._stored_filtered_groups: dict[tasks.LayoutKey, ArrayGroup] = {}
         self._thread_count = config.worker_count or count_cores()
         # A load holds this for its padded time.
         self._load_semaphore = asyncio.Semaphore(self._thread_count)
@@ -181,19 +188,23 @@ class ArrayCache:
             self._free_capacity(set(keys), may_evict_preferred=True)
         if task.filtered_layout_id:
             filtered_keys = _list_keys(cache_id, segment_indexes, (task.filtered_layout_id,))
-            keys += filter(self._loads.__contains__, filtered_keys)
+            keys += filter(self.is_loaded, filtered_keys)
         return {key: self._loads[key] for key in keys}
 
     def has_selection(self, cache_id: str) -> bool:
         """Tell whether the last selections have any chunks of a snapshot."""
         return cache_id in self._selections
 
+    def is_loaded(self, key: ChunkKey) -> bool:
+        """Tell whether a chunk is in the cache, and past the padded end of its load."""
+        return key in self._loads and self._loads[key].done()
+
     def is_loading(self) -> bool:
-        """Tell whether a load, other than of a filtered layout, is before its padded end."""
+        """Tell whether a load, other than one of FilteredLoader, is before its padded end."""
         return bool(self._load_tasks)
 
     def list_filtered_keys(self) -> list[ChunkKey]:
-        """Return the chunks of filtered layouts, all of which are loaded, the oldest first."""
+        """Return the chunks of filtered layouts, the oldest first."""
         return [key for key in self._loads if key[2] >= MIN_LAYOUT_ID]
 
     def count_spare_capacity(self) -> tuple[int, int]:
@@ -218,24 +229,33 @@ class ArrayCache:
     def _count_bytes(self, keys: Iterable[ChunkKey]) -> int:
         return sum(count_nominal_bytes([self._groups[key[:2]][key[2]]]) for key in keys)
 
-    def add_filtered_chunk(
-        self, key: ChunkKey, group: ArrayGroup, chunk: SealedChunk, kept_keys: Collection[ChunkKey]
+    def add_filtered_chunks(
+        self,
+        chunks: Mapping[ChunkKey, tuple[ArrayGroup, SealedChunk]],
+        kept_keys: Collection[ChunkKey],
     ) -> None:
-        """Add a chunk at the padded end of its derivation, in place of others than kept_keys."""
-        if key in self._loads or not self.has_selection(key[0]):
-            return
-        (spare_bytes, spare_count), keys = self.count_spare_capacity(), self.list_filtered_keys()
-        spare_bytes -= self._count_bytes(keys) + count_nominal_bytes([group])
-        spare_count -= len(keys) + 1
-        for other in keys:
-            if other not in kept_keys and min(spare_bytes, spare_count) < 0:
-                spare_bytes, spare_count = spare_bytes + self._count_bytes([other]), spare_count + 1
-                self._evict_chunk(other)
-        self._loads[key] = asyncio.get_running_loop().create_future()
-        self._loads[key].set_result(chunk)
-        self._set_group(key, group)
-        self.real_bytes += chunk.size
-        self._has_chunks.set()
+        """Add chunks at the padded end of their derivation, in place of others than kept_keys."""
+        spare_bytes, spare_count = self.count_spare_capacity()
+        for key, (group, chunk) in chunks.items():
+            if key not in self._loads and self.has_selection(key[0]):
+                self._add_chunk(key, group).set_result(chunk)
+                self.real_bytes += chunk.size
+                if len(self._loads) <= MAX_KEPT_COUNT:
+                    self._kept_chunks.add_chunk(key, chunk)
+        keys = self.list_filtered_keys()
+        spare_bytes, spare_count = spare_bytes - self._count_bytes(keys), spare_count - len(keys)
+        for key in keys:
+            if key not in kept_keys and min(spare_bytes, spare_count) < 0:
+                spare_bytes, spare_count = spare_bytes + self._count_bytes([key]), spare_count + 1
+                self._evict_chunk(key)
+        groups = {
+            (key[0], key[2]): self._groups[key[:2]][key[2]] for key in keys if key in self._loads
+        }
+        if groups != self._stored_filtered_groups:
+            self._stored_filtered_groups, directory = groups, self._selection_directory
+            asyncio.get_running_loop().run_in_executor(
+                None, write_filtered_groups, directory, groups
+            )
 
     def select_arrays(self, call: tasks.SelectArrays, worker_count: int) -> bool:
         """Answer SelectArrays."""
@@ -270,14 +290,29 @@ class ArrayCache:
                 if (groups := self.get_selected_groups(cache_id))
             }
             self._preloading = asyncio.create_task(self._preload_chunks())
-        self._kept_chunks.discard_unclaimed(
-            key
-            for cache_id, (groups, preferred, others) in self._selections.items()
-            for key in _list_keys(cache_id, (*preferred, *others), groups)
-        )
+        filtered_groups = read_filtered_groups(self._selection_directory)
+        filtered, keys = dict[ChunkKey, ArrayGroup](), list[ChunkKey]()
+        for cache_id, (numbers, preferred, others) in self._selections.items():
+            keys += _list_keys(cache_id, (*preferred, *others), numbers)
+            own_groups = {x[1]: item for x, item in filtered_groups.items() if x[0] == cache_id}
+            for key in _list_keys(cache_id, preferred, tuple(own_groups)):
+                filtered[key] = own_groups[key[2]]
+        self._kept_chunks.discard_unclaimed([*keys, *filtered])
+        if filtered:
+            self._filtered_recovery = asyncio.create_task(self._recover_filtered_chunks(filtered))
         asyncio.get_running_loop().call_later(
             _RECOVERY_SECONDS, self._kept_chunks.discard_unclaimed
         )
+
+    async def _recover_filtered_chunks(self, groups: Mapping[ChunkKey, ArrayGroup]) -> None:
+        """Verify the kept chunks among groups, after the other tiles, for which runs wait."""
+        await asyncio.sleep(_RECOVERY_POLL_SECONDS)
+        while self._load_tasks:
+            await asyncio.sleep(_RECOVERY_POLL_SECONDS)
+        keys = [key for key in groups if self.has_selection(key[0]) and key not in self._loads]
+        keys = list(filter(self._kept_chunks.has_unclaimed_chunk, keys))
+        self._start_loads({key: self._add_chunk(key, groups[key]) for key in keys})
+        self._free_capacity((), may_evict_preferred=False)
 
     def _is_valid(self, cache_id: str, selection: tasks.ArraySelection) -> bool:
         if not self._snapshots.has_snapshot(snapshot_id := tasks.get_snapshot_id(cache_id)):
@@ -404,19 +439,20 @@ class ArrayCache:
 
     def _add_chunks(self, keys: list[ChunkKey]) -> dict[ChunkKey, Load]:
         """Account for chunks of one snapshot, and return their loads, which have not started."""
-        loads = {key: asyncio.get_running_loop().create_future() for key in keys}
-        if keys:
-            groups = list_chunk_groups(
-                self._snapshots.get_manifest(tasks.get_snapshot_id(keys[0][0])).schema
-            )
-            if (number := max(key[2] for key in keys)) >= len(groups):
-                raise InvalidRequestError(f"array group {number} is not below {len(groups)}")
-            for key in keys:
-                self._set_group(key, groups[key[2]])
-                self._loads[key] = loads[key]
-            self._has_chunks.set()
-            self.filtered_loader.interrupt_derivations()
-        return loads
+        if not keys:
+            return {}
+        manifest = self._snapshots.get_manifest(tasks.get_snapshot_id(keys[0][0]))
+        groups = list_chunk_groups(manifest.schema)
+        if (number := max(key[2] for key in keys)) >= len(groups):
+            raise InvalidRequestError(f"array group {number} is not below {len(groups)}")
+        self.filtered_loader.interrupt_derivations()
+        return {key: self._add_chunk(key, groups[key[2]]) for key in keys}
+
+    def _add_chunk(self, key: ChunkKey, group: ArrayGroup) -> Load:
+        self._set_group(key, group)
+        self._loads[key] = asyncio.get_running_loop().create_future()
+        self._has_chunks.set()
+        return self._loads[key]
 
     def _evict_chunk(self, key: ChunkKey) -> None:
         if (load := self._loads.pop(key)).done() and not load.exception():
@@ -443,6 +479,12 @@ class ArrayCache:
             async with self._load_semaphore:
                 if recovered := self._kept_chunks.claim_chunks(filter(self._loads.get, entries)):
                     await self._recover_chunks({key: entries[key] for key in recovered}, recovered)
+                # Only FilteredLoader derives a filtered layout.
+                for key, (load, _) in entries.items():
+                    if key[2] >= MIN_LAYOUT_ID and not load.done():
+                        if self.is_cached(key, load):
+                            self._evict_chunk(key)
+                        load.cancel()
                 if entries := {key: item for key, item in entries.items() if not item[0].done()}:
                     await self._load_segment(entries)
 

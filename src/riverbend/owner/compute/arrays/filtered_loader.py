@@ -10,7 +10,7 @@ import contextlib
 import math
 import time
 from collections.abc import Iterator, Sequence
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec.structs import replace
 
@@ -23,6 +23,7 @@ from riverbend.storage.array_groups import ArrayGroup, count_nominal_bytes
 from riverbend.storage.checksums import CheckedRange
 from riverbend.storage.sealed_chunks import SealedChunk, close_unused_chunks
 from riverbend.storage.tiles.chunks import fill_chunks
+from riverbend.storage.tiles.filtered_layouts import FilteredLayout
 from riverbend.system.futures import call_in_daemon_thread
 
 if TYPE_CHECKING:
@@ -34,11 +35,28 @@ IDLE_SECONDS = 1.0
 _RETRY_SECONDS = 600.0
 # A layout that is in memory counts at this multiple of its priority, so that few are replaced.
 _RESIDENCE_FACTOR = 2
-# A derivation is padded like a load of the first size, plus the second for each copy of the rows,
-# plus this multiple of its own nominal size.
-_FILTER_BYTES, _COPY_BYTES, _SIZE_FACTOR = 300_000_000, 400_000_000, 5
-# Its chunk is then sealed and verified, which is padded like a load of this multiple of that size.
-_SEALING_FACTOR = 2
+# A process is padded like a load of the first size, plus the second for each layout, plus this
+# multiple of their nominal sizes. That covers most batches, whose filters keep a third of the rows.
+_PROCESS_BYTES, _LAYOUT_BYTES, _SIZE_FACTOR = 700_000_000, 80_000_000, 4
+# A larger batch would need a longer pause between runs, and a size class of its own in the padding.
+_MAX_BATCH_BYTES = 3_000_000_000
+# The chunks are then sealed and verified, which is padded like a load of this share of their size.
+_SEALING_SHARE = 1 / 2
+
+
+class _Entry(NamedTuple):
+    key: ChunkKey
+    layout: FilteredLayout
+    group: ArrayGroup
+
+
+# Chunks of one segment.
+_Batch = list[_Entry]
+
+
+def _count_load_bytes(batch: _Batch) -> int:
+    byte_count = count_nominal_bytes(entry.group for entry in batch)
+    return _PROCESS_BYTES + _LAYOUT_BYTES * len(batch) + _SIZE_FACTOR * byte_count
 
 
 class FilteredLoader:
@@ -80,19 +98,18 @@ class FilteredLoader:
             if self._snapshots.has_snapshot(tasks.get_snapshot_id(offer.cache_id))
             and (key := (offer.cache_id, offer.layout_id)) not in self._retry_times
         }
-        loaded_keys = set(cache.list_filtered_keys())
+        loaded_keys = set(filter(cache.is_loaded, cache.list_filtered_keys()))
         selected = self._fit_offers(list(offers.values()), loaded_keys)
-        missing = [
-            (x, key) for x in selected for key in self._list_keys(x) if key not in loaded_keys
-        ]
+        kept_keys = {key for offer in selected for key in self._list_keys(offer)}
+        is_missing = not loaded_keys.issuperset(kept_keys)
         is_idle = now >= self._idle_time and not (self._is_suspended or cache.is_loading())
-        if missing and is_idle and (not self._derivation or self._derivation.done()):
-            kept_keys = {key for offer in selected for key in self._list_keys(offer)}
-            self._derivation = asyncio.create_task(self._derive_chunks(iter(missing), kept_keys))
+        if is_missing and is_idle and (not self._derivation or self._derivation.done()):
+            batches = iter(self._list_batches(selected, loaded_keys))
+            self._derivation = asyncio.create_task(self._derive_batches(batches, kept_keys))
         ready = [key for key, x in offers.items() if loaded_keys.issuperset(self._list_keys(x))]
         # A snapshot has no spare capacity before its first SelectArrays.
         is_selected = all(map(cache.has_selection, {cache_id for cache_id, _ in offers}))
-        return tasks.LayoutStatus(ready, is_selected and not missing)
+        return tasks.LayoutStatus(ready, is_selected and not is_missing)
 
     def _fit_offers(
         self, offers: Sequence[LayoutOffer], loaded_keys: set[ChunkKey]
@@ -120,60 +137,72 @@ class FilteredLoader:
         manifest = self._snapshots.get_manifest(tasks.get_snapshot_id(offer.cache_id))
         return offer.layout.create_group(manifest.schema)
 
-    async def _derive_chunks(
-        self, missing: Iterator[tuple[LayoutOffer, ChunkKey]], kept_keys: set[ChunkKey]
-    ) -> None:
+    def _list_batches(self, offers: list[LayoutOffer], loaded_keys: set[ChunkKey]) -> list[_Batch]:
+        """Divide the missing chunks among processes, each of which reads one segment once."""
+        batches, open_batches = list[_Batch](), dict[tuple[str, int], _Batch]()
+        for offer in offers:
+            group = self._create_group(offer)
+            for key in self._list_keys(offer):
+                if key in loaded_keys:
+                    continue
+                batch, entry = open_batches.get(key[:2]), _Entry(key, offer.layout, group)
+                if not batch or _count_load_bytes([*batch, entry]) > _MAX_BATCH_BYTES:
+                    batches.append(batch := [])
+                    open_batches[key[:2]] = batch
+                batch.append(entry)
+        return batches
+
+    async def _derive_batches(self, batches: Iterator[_Batch], kept_keys: set[ChunkKey]) -> None:
         async def derive_in_turn() -> None:
-            for offer, key in missing:
+            for batch in batches:
+                layout_keys = [(entry.key[0], entry.key[2]) for entry in batch]
                 try:
-                    if (offer.cache_id, offer.layout_id) not in self._retry_times:
-                        await self._derive_chunk(offer, key, kept_keys)
+                    if self._retry_times.keys().isdisjoint(layout_keys):
+                        await self._derive_batch(batch, kept_keys)
                 except Exception as error:
                     retry_time = time.monotonic() + _RETRY_SECONDS
-                    self._retry_times[offer.cache_id, offer.layout_id] = retry_time
-                    self._cache.report_failure(tasks.get_snapshot_id(offer.cache_id), error)
+                    self._retry_times |= dict.fromkeys(layout_keys, retry_time)
+                    self._cache.report_failure(tasks.get_snapshot_id(layout_keys[0][0]), error)
 
         await asyncio.gather(*(derive_in_turn() for _ in range(self._core_count)))
 
-    async def _derive_chunk(
-        self, offer: LayoutOffer, key: ChunkKey, kept_keys: set[ChunkKey]
-    ) -> None:
-        group, start_time = self._create_group(offer), time.monotonic()
-        task = self._snapshots.describe_tiles(tasks.get_snapshot_id(key[0]), key[1], [group])
-        task = replace(task, filtered_layout=offer.layout)
-        byte_count = _FILTER_BYTES + _COPY_BYTES * offer.layout.copy_count
-        byte_count += _SIZE_FACTOR * count_nominal_bytes([group])
-
+    async def _derive_batch(self, batch: _Batch, kept_keys: set[ChunkKey]) -> None:
+        (cache_id, index, _), start_time = batch[0].key, time.monotonic()
+        groups = [entry.group for entry in batch]
+        task = self._snapshots.describe_tiles(tasks.get_snapshot_id(cache_id), index, groups)
+        task = replace(task, filtered_layouts=[entry.layout for entry in batch])
         stream = await self._cache.start_tile_writer()
         # The thread closes stream.
         with stream.dup() as duplicate, contextlib.ExitStack() as stack:
             stack.callback(kill_helper, duplicate)
             try:
-                [chunk], result = await call_in_daemon_thread(lambda: fill_chunks(stream, task))
+                chunks, result = await call_in_daemon_thread(lambda: fill_chunks(stream, task))
             finally:
                 # An interrupted derivation can be late too.
-                seconds = self._padding.pad_duration(byte_count, time.monotonic() - start_time)
-            await asyncio.sleep(start_time + seconds - time.monotonic())
+                end_time = self._pad_load(_count_load_bytes(batch), start_time)
+            await asyncio.sleep(end_time - time.monotonic())
         # A round that interrupted this could time it again and again.
-        await asyncio.shield(self._seal_chunk(key, group, chunk, result.ranges, kept_keys))
+        await asyncio.shield(self._seal_chunks(batch, chunks, result.ranges, kept_keys))
 
-    async def _seal_chunk(
+    def _pad_load(self, byte_count: int, start_time: float) -> float:
+        """Return the padded end of a load that ends now."""
+        return start_time + self._padding.pad_duration(byte_count, time.monotonic() - start_time)
+
+    async def _seal_chunks(
         self,
-        key: ChunkKey,
-        group: ArrayGroup,
-        chunk: SealedChunk,
+        batch: _Batch,
+        chunks: Sequence[SealedChunk],
         ranges: Sequence[CheckedRange],
         kept_keys: set[ChunkKey],
     ) -> None:
-        def seal_chunk() -> None:
+        def seal_chunks() -> None:
             close_unused_chunks()
-            chunk.seal(ranges)
+            for chunk, checked_range in zip(chunks, ranges, strict=True):
+                chunk.seal([checked_range])
 
-        start_time = time.monotonic()
-        await call_in_daemon_thread(seal_chunk)
-        seconds = time.monotonic() - start_time
-        seconds = self._padding.pad_duration(
-            _SEALING_FACTOR * count_nominal_bytes([group]), seconds
-        )
-        await asyncio.sleep(start_time + seconds - time.monotonic())
-        self._cache.add_filtered_chunk(key, group, chunk, kept_keys)
+        start_time, byte_count = time.monotonic(), count_nominal_bytes(x.group for x in batch)
+        await call_in_daemon_thread(seal_chunks)
+        end_time = self._pad_load(int(_SEALING_SHARE * byte_count), start_time)
+        await asyncio.sleep(end_time - time.monotonic())
+        pairs = zip(batch, chunks, strict=True)
+        self._cache.add_filtered_chunks({x.key: (x.group, chunk) for x, chunk in pairs}, kept_keys)

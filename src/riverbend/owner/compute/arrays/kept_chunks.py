@@ -12,6 +12,9 @@ from riverbend.storage.sealed_chunks import SealedChunk
 from riverbend.storage.tiles.version import TILE_VERSION
 from riverbend.system.descriptor_store import DescriptorStore
 
+# The FileDescriptorStoreMax of the shipped unit. Filtered layouts are kept only within it.
+MAX_KEPT_COUNT = 2900
+
 
 def _hash_key(key: ChunkKey) -> str:
     # systemd passes all names in one environment variable, of at most 128 KiB.
@@ -39,6 +42,10 @@ class KeptChunks:
         # By the hash of a key: the chunks that have not been claimed.
         self._recovered = {chunk.name.partition("-")[0]: chunk for chunk in chunks}
         self._names: dict[ChunkKey, str] = {}
+
+    def has_unclaimed_chunk(self, key: ChunkKey) -> bool:
+        """Tell whether claim_chunks would return a chunk for key."""
+        return _hash_key(key) in self._recovered
 
     def claim_chunks(self, keys: Iterable[ChunkKey]) -> dict[ChunkKey, RecoveredChunk]:
         """Return the chunks of keys that an earlier process has left, each only once."""

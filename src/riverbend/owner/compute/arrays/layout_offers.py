@@ -4,11 +4,14 @@ import asyncio
 import collections
 import contextlib
 import heapq
+import math
+import time
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
 from typing import NoReturn
 
 from riverbend.owner.compute import tasks
+from riverbend.owner.compute.arrays.filtered_loader import IDLE_SECONDS
 from riverbend.owner.compute.arrays.working_set import WorkingSet
 from riverbend.owner.compute.tasks import LayoutKey, LayoutOffer
 from riverbend.system.errors import RiverbendError
@@ -19,6 +22,8 @@ _REPEAT_INTERVAL_SECONDS = 60.0
 _MAX_OFFER_COUNT = 128
 # The counts of runs are halved when their sum reaches this, so that old popularity fades.
 _MAX_RUN_COUNT = 4096
+# A layout starts with this count, so that its first few runs do not outweigh its gain.
+_PRIOR_RUN_COUNT = 4
 
 
 @dataclass
@@ -38,11 +43,12 @@ class LayoutOffers:
     usable_keys: set[LayoutKey] = field(default_factory=set)
     _run_counts: collections.Counter[LayoutKey] = field(default_factory=collections.Counter)
     _total_run_count: int = 0
+    _last_run_time: float = -math.inf
 
     def count_run(self, cache_id: str, layout_id: int) -> None:
         """Raise the priority of a layout."""
         self._run_counts[cache_id, layout_id] += 1
-        self._total_run_count += 1
+        self._total_run_count, self._last_run_time = self._total_run_count + 1, time.monotonic()
         if self._total_run_count >= _MAX_RUN_COUNT:
             halves = {key: count // 2 for key, count in self._run_counts.items()}
             self._run_counts = +collections.Counter(halves)
@@ -65,6 +71,9 @@ class LayoutOffers:
             mapped &= ready
             if not all(item.is_done for item in statuses):
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+                # A replica derives nothing beside runs, and ranking many plans would delay them.
+                while (seconds := self._last_run_time + IDLE_SECONDS - time.monotonic()) > 0:
+                    await asyncio.sleep(seconds)
                 continue
             await asyncio.gather(*(self._map_layouts(x, ready - mapped) for x in replicas))
             mapped, self.is_busy = ready, False
@@ -81,7 +90,9 @@ class LayoutOffers:
             if filtered := limits.filtered:
                 key = cache_id, filtered.layout_id
                 seconds = limits.segment_seconds - filtered.segment_seconds
-                priority = (1 + self._run_counts[key]) * seconds / filtered.segment_bytes
+                priority = (
+                    (_PRIOR_RUN_COUNT + self._run_counts[key]) * seconds / filtered.segment_bytes
+                )
                 offers.setdefault(key, LayoutOffer(*key, filtered.layout, priority))
         return heapq.nlargest(_MAX_OFFER_COUNT, offers.values(), lambda offer: offer.priority)
 
