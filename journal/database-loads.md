@@ -15,6 +15,7 @@ The aim is twice the time of the same rows from CSV. `benchmarks.imports --steps
 |---|---|---|---|---|
 | One connection, 76-digit decimals, default Parquet options | 9.8 s (9.3 to 10.4) | 25.8 s (25.6 to 26.0) | 2.6 | 21 s and 33 s |
 | Ranges of pages on several connections, and the two changes below | 7.9 s (6.9 to 8.6) | 16.4 s (14.2 to 18.1) | 2.1 | 18 s and 28 s |
+| The same on 2 cores, with the server on a third | 7.7 s (7.4 to 8.8) | 16.4 s (15.7 to 16.4) | 2.1 | 12 s and 22 s |
 
 Each step by itself, in CPU seconds for 2 million rows, where the whole import from CSV takes 2.0:
 
@@ -24,7 +25,7 @@ Each step by itself, in CPU seconds for 2 million rows, where the whole import f
 | Cast, write and import, with 38-digit decimals in place of 76-digit ones | 6.2 | 2.5 |
 | Writing without statistics, compression or dictionaries of numbers | 1.0 | 0.4 |
 
-Wrong guess: that the server's formatting of numerics was the cost. The driver takes 1.75 µs a row whatever the columns' types. It is what remains.
+Wrong guess: that the server's formatting of numerics was the cost. The driver takes 1.75 µs a row whatever the columns' types. It is what remains, and why the aim is narrowly missed.
 The file keeps LZ4 compression, since it would otherwise take 66 bytes a row. Peak memory is that of a CSV import, 2.0 GB. 30 million rows were not measured.
 
 Further connections import the first one's snapshot, and lock with `NOWAIT`. A wait behind a `TRUNCATE` that waits for the first connection would be a deadlock that the server cannot see.
