@@ -164,6 +164,8 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Every node below 100 MB at full size](allocator.md)
 - [A hospital's cost per partial, and the spacing of its batches](hospital-batches.md)
 - [Spreading hospitals over the gateways](gateway-balance.md)
+- [A hospital's and a client's time per run](hospital-run-cost.md)
+- [What a hospital stores per partial](hospital-storage.md)
 - [Batches on one machine](batches-on-one-machine.md)
 - [The control plane](control-plane.md)
 - [What each deleted mechanism of 0.1 gained](deletions.md)

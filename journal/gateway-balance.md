@@ -26,6 +26,11 @@ Standby connections and those between blob stores take turns too, so the hospita
 | A gateway with many hospitals accepts 2 ms late | The few others would then get every client. |
 | Gateways take turns by the clock | Each connection would wake all of them twice. |
 
+## Gain
+
+Commit 573900e8 ran the same three bursts on other machines of the same sizes, with faster scans too. Every hospital's median report took 46 to 71 ms, and the second class was gone.
+At the hospitals with under 100 runs, an envelope left 13 to 39 ms after its hold.
+
 ## The window was not the cause
 
 In simulated time, with 400 runs in a second at a mean epsilon of 0.0125, syncs of 6 ms and the default window, the p50 and p99 were these, in ms:

@@ -37,7 +37,10 @@ def run_budget_race(seed, has_leader_crash):
         run_ids = [scenario.submit_run() for _ in range(RUN_COUNT)]
         if has_leader_crash:
             debits = scenario.checker.ledgers.models[OWNER].debits
-            assert scenario.simulation.run_until(lambda: debits, 20)
+            # A first batch that exactly fills the budget would leave the next leader no race.
+            assert scenario.simulation.run_until(
+                lambda: 0 < len(debits) < BUDGET_RUN_COUNT or (debits and refused_ids), 20
+            )
             scenario.deployment.groups[OWNER].find_leader().crash()
         scenario.simulation.run_for(10)
         # The hub refuses the submissions that exceed a researcher's limit of open runs.
