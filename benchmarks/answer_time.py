@@ -140,6 +140,8 @@ async def _compare_hospitals(
         return _Comparison(*zip(*trials[1:], strict=True))
 
     async with connect_user(cluster, "rika") as client:
+        # A first run also compiles its plan and loads its arrays.
+        await compare_waits(partial(_measure_wait, client))
         waits = await compare_waits(partial(_measure_wait, client))
         # The deadline lies between the two hospitals' usual waits.
         seconds = statistics.mean(map(statistics.median, waits))

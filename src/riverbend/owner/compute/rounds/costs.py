@@ -8,7 +8,9 @@ from riverbend.owner.compute.tasks import PlanLimits
 # The first estimate of a run's CPU time for each segment, and its deviation as a multiple of that.
 _PRIOR_SEGMENT_SECONDS, _PRIOR_DEVIATION_FACTOR = 0.003, 2
 # That multiple for a plan that states its own first estimate.
-_PLAN_DEVIATION_FACTOR = 1.0
+_PLAN_DEVIATION_FACTOR = 0.8
+# In full-size bursts, a scan's median CPU time was this multiple of that estimate.
+_PLAN_LOAD_FACTOR = 1.5
 # The deviation among a statistic's runs, as a share of their mean.
 _RUN_DEVIATION_SHARE = 0.18
 # A measurement replaces the estimate if it differs by this many deviations of its noise, plus this
@@ -62,7 +64,8 @@ class ScanCost:
     @classmethod
     def create_prior(cls, limits: PlanLimits) -> "ScanCost":
         """Return the estimate of a statistic that has never run. It reads only public values."""
-        seconds = limits.segment_seconds or max(_PRIOR_SEGMENT_SECONDS, limits.patient_seconds)
+        seconds = _PLAN_LOAD_FACTOR * limits.segment_seconds
+        seconds = seconds or max(_PRIOR_SEGMENT_SECONDS, limits.patient_seconds)
         seconds *= max(limits.segment_count, 1)
         factor = _PLAN_DEVIATION_FACTOR if limits.segment_seconds else _PRIOR_DEVIATION_FACTOR
         return cls(seconds, (factor * seconds) ** 2)
