@@ -18,7 +18,9 @@ def join_barrier(address: str) -> float:
     while True:
         try:
             with socket.create_connection(split_address(address), _TIMEOUT_SECONDS) as connection:
-                return float(_UNIX_TIME.unpack(connection.makefile("rb").read())[0])
+                if not (reply := connection.makefile("rb").read()):
+                    raise ConnectionError(f"the shard at {address} ended without releasing")
+                return float(_UNIX_TIME.unpack(reply)[0])
         except ConnectionRefusedError:
             if time.monotonic() > deadline:
                 raise

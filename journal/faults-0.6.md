@@ -47,14 +47,18 @@ Two waits were then shortened, and their gain was not measured.
 | Each voter waits for a running voter that it may not know. That one now dials every 0.25 s and not every second, so the margin for its handshake has grown from 0.3 to 0.55 s. | 1.3 s | 0.8 s |
 | A hospital waits before its next session. It now does so only if the last one was that short. | 0.2 s | 0 |
 
+## The missing handover
+
+That leader had had tasks ever since its restart, so it had probably never timed the fixed work without a scan. It then reported a CPU time of 0, against its followers' 6 ms.
+Under the same stops, 100 local samples were blocked for 0 to 40 ms. About half of such rounds are wins, and about every tenth is a defeat, which ends the contest.
+Each replica now times the work once at its start. The cause was inferred from the code and the logs, and the fix has not been measured on separate machines.
+
 ## What stands in the way
 
 - **The backlog.** The largest hospital is the bottleneck without a fault too. A failover takes a third of its workers and 0.3 s of their time, and a new leader has no measured costs.
 - **New workers.** In a profile, 80% of a new worker's first tasks was emitting IR, only to find the cached object file. That is 0.29 s for 20 statistics, in each worker. A kernel refers to its compilers and its snapshot, so it cannot be stored as it is.
 - **Tiles after a power loss.** Every replica derives all segments in the same order, at 3.3 s each per core. On a saturated machine with 16 million rows, late loads raised that to 18 s, and 41 of 100 runs missed their deadline.
   That trial had also lost the stored plans and selections, which a real reboot keeps. Replicas that start with different segments could serve divided runs after a third of the time. That was not built.
-- **A processor that is stopped in short periods.** The likely cause of the missing handover is that the fixed work often fits into the leader's 10 ms of running. The follower then wins only about half of the rounds, and needs 9 s for its score.
-  This was not traced. A test of the means would be quicker, but would need new trials against needless handovers.
 
 ## A fit whose client is silent
 

@@ -61,6 +61,12 @@ def test_a_scan_that_shares_the_core_changes_no_report(is_leader):
     ]
 
 
+@pytest.mark.parametrize("is_leader", [False, True])
+def test_a_replica_that_has_scanned_since_its_start_reports_the_cpu_time_of_that_start(is_leader):
+    with mock.patch.object(speed_meter, "_execute_fixed_work", return_value=3):
+        assert measure_speeds([_Timing(4, 2, 5)], is_leader, [True]) == [(7, None)]
+
+
 def test_a_leader_discounts_the_waits_for_its_own_event_loop():
     timing = _Timing(blocked=3, cpu=1, lock_wait=3)
     assert measure_speeds([timing], True, [False]) == [(1, 0)]

@@ -84,16 +84,22 @@ def _identify_cores() -> bytes:
     return hashlib.sha256(repr(terms).encode()).digest()[:8]
 
 
+def _execute_fixed_work() -> float:
+    """Return its CPU time."""
+    start_cpu_time = time.thread_time()
+    hashlib.pbkdf2_hmac("sha512", b"", b"", _ITERATION_COUNT)
+    return time.thread_time() - start_cpu_time
+
+
 def _time_fixed_work() -> _Timing:
     """Include the lateness of the work's start."""
     delay_seconds = random.uniform(0, _MAX_START_DELAY_SECONDS)
     counters, start_time = _read_counters(), time.monotonic()
     time.sleep(delay_seconds)
     lateness = _divide_time(time.monotonic() - start_time - delay_seconds, 0.0, counters)
-    counters, start_time, start_cpu_time = _read_counters(), time.monotonic(), time.thread_time()
-    hashlib.pbkdf2_hmac("sha512", b"", b"", _ITERATION_COUNT)
-    seconds, cpu_seconds = time.monotonic() - start_time, time.thread_time() - start_cpu_time
-    work = _divide_time(seconds, cpu_seconds, counters)
+    counters, start_time = _read_counters(), time.monotonic()
+    cpu_seconds = _execute_fixed_work()
+    work = _divide_time(time.monotonic() - start_time, cpu_seconds, counters)
     return _Timing(*map(operator.add, lateness, work))
 
 
@@ -132,8 +138,8 @@ class SpeedMeter:
         self._has_scanned_since = has_scanned_since
         self._sync_timer = sync_timer
         self._request_sync = request_sync
-        # That of the last fixed work that met no scan.
-        self._idle_cpu_seconds = 0.0
+        # That of the last fixed work that met no scan. A busy hospital may have no later one.
+        self._idle_cpu_seconds = _execute_fixed_work()
 
     async def measure_speed(self, is_leader: bool, forces_sync: bool) -> Speed:
         """Time the fixed work, and a new sync or else the fastest recent one."""
@@ -144,7 +150,7 @@ class SpeedMeter:
         work = await asyncio.to_thread(_time_fixed_work)
         work_seconds, wait_seconds = work.blocked - is_leader * work.lock_wait, None
         if self._has_scanned_since(start_time):
-            work_seconds += self._idle_cpu_seconds or (0.0 if is_leader else work.cpu)
+            work_seconds += self._idle_cpu_seconds
         else:
             self._idle_cpu_seconds, wait_seconds = work.cpu, work.wait
             work_seconds += work.cpu
