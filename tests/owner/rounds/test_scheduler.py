@@ -369,8 +369,8 @@ def test_beyond_memory_each_window_is_read_once_for_all_queued_runs():
 @pytest.mark.parametrize("machines", MACHINES)
 def test_fiftieth_burst_is_as_fast_as_the_first(machines):
     ratios = []
-    # One history's ratio has a sampling error of about 12%.
-    for seed in range(4):
+    # One history's ratio has a sampling error of about 12%, and of 18% on shared cores.
+    for seed in range(8 if machines == "shared" else 4):
         simulation = YearSimulation(SIZES["small"], LIGHT_SECONDS, machines, seed)
         # The last ten bursts repeat the runs of the first ten.
         waits = [get_p99(simulation.run_burst(seed=index % 45)) for index in range(55)]
