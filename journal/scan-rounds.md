@@ -1,6 +1,6 @@
 # Scan rounds
 
-[scan-rounds-argument.md](scan-rounds-argument.md) has the mechanism and its proof. This entry has the comparison with the scheduler of 0.5, and then [the tuning for compiled scans](#bursts-of-compiled-scans).
+[scan-rounds-argument.md](scan-rounds-argument.md) has the mechanism and its proof, and [balanced-rounds.md](balanced-rounds.md) the later changes. This entry has the comparison with the scheduler of 0.5, and then [the tuning for compiled scans](#bursts-of-compiled-scans).
 Commit 34cad6e2 is the last with both schedulers, and there `timing_campaign --design` runs the same attacks against either. The tables before that section are from its ancestor 7e9cd9e3.
 
 ## Problem
