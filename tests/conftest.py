@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import sys
 import tempfile
 from pathlib import Path
 
@@ -33,6 +34,18 @@ def _create_disk_directory(request, prefix):
 @pytest.fixture
 def tmp_path(tmp_path, request):
     return _create_disk_directory(request, tmp_path.name) or tmp_path
+
+
+@pytest.fixture(autouse=True)
+def unpadded_binding():
+    """Spare the spin of each scan in this process. Its nodes pad, and so do the tests of that."""
+    if "riverbend.engine.compiled.passes" not in sys.modules:
+        yield
+        return
+    from tests.engine.compiled.harness import omit_binding_padding
+
+    with omit_binding_padding():
+        yield
 
 
 @contextlib.contextmanager

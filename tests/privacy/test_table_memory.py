@@ -4,7 +4,6 @@ import tracemalloc
 
 import pytest
 
-from riverbend.engine.compiled.ir import derived
 from riverbend.engine.executor import prepare_statistic
 from riverbend.engine.memory import compute_min_memory_bytes
 from riverbend.engine.prediction import predict_execution
@@ -32,13 +31,6 @@ JOIN_SQL = f"""SELECT count(*) FROM visits JOIN (VALUES {PREFIXES}) t(prefix)
 def snapshot(tmp_path_factory):
     codes = list(map(str, range(CODE_COUNT)))
     return write_patients(tmp_path_factory.mktemp("codes"), [CODE_COUNT], diagnosis_code=codes)
-
-
-@pytest.fixture(autouse=True)
-def skip_padding(monkeypatch):
-    """Binding spins for the time of the largest dictionary, which takes no memory."""
-    count_cost = derived.count_cost
-    monkeypatch.setattr(derived, "count_cost", lambda *x: count_cost(*x)._replace(seconds=0))
 
 
 def measure_largest_bytes(plan, snapshot):

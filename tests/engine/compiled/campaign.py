@@ -28,7 +28,12 @@ from riverbend.query.limits import raise_recursion_limit
 from riverbend.query.refusals import RefusalError
 from riverbend.storage.tiles.layouts import list_tile_layouts
 from tests.engine.compiled.guards import guard_memory
-from tests.engine.compiled.harness import compile_here, lower_limits, omit_heavy_kernels
+from tests.engine.compiled.harness import (
+    compile_here,
+    lower_limits,
+    omit_binding_padding,
+    omit_heavy_kernels,
+)
 from tests.engine.neighbour_statistics import NeighbourQueryGenerator, generate_statistic
 from tests.query import clinic
 from tests.query.generator import QueryGenerator, generate_case, generate_rows, write_rows
@@ -90,6 +95,7 @@ def compare_dataset(number, directory, instruction_sets=(), seeds=None):
     available = list_instruction_sets()
     snapshot = write_dataset(number, family, directory)
     with contextlib.ExitStack() as stack:
+        stack.enter_context(omit_binding_padding())
         if limits:
             stack.enter_context(lower_limits(*limits))
         elif not has_heavy_patient(snapshot):

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from riverbend.engine.compiled import executor, program
 from riverbend.engine.compiled.filters.choice import choose_layout
+from riverbend.engine.compiled.ir import derived
 from riverbend.engine.compiled.toolchain import compile_source, list_instruction_sets
 from riverbend.engine.reference import executor as reference
 from riverbend.query.compiler import compile_statistic
@@ -78,3 +79,9 @@ def lower_limits(light_row_limit, max_scratch_bytes=program.MAX_VECTOR_SCRATCH_B
 def omit_heavy_kernels():
     """For a snapshot without heavy patients, this saves half of each compilation."""
     return mock.patch.object(program, "admits_heavy_patients", lambda _: False)
+
+
+def omit_binding_padding():
+    """Binding spins for the time of the largest dictionary, which changes no value."""
+    count_cost = derived.count_cost
+    return mock.patch.object(derived, "count_cost", lambda *x: count_cost(*x)._replace(seconds=0))

@@ -25,6 +25,11 @@ QUERIES = [
 ]
 
 
+@pytest.fixture
+def unpadded_binding():
+    """Replaces the fixture that omits the padding."""
+
+
 @pytest.fixture(scope="module")
 def neighbours(tmp_path_factory):
     """The second snapshot has one more patient, with the most texts of her own."""

@@ -88,7 +88,10 @@ class _DuckdbTime(PatientTime):
             time += row_count * _GROUP_TIME * (1 + sum(map(_sorts_values, node.aggregates)))
             function_count = len(node.aggregates)
         elif isinstance(node, Join):
-            time, row_count = time + row_count * _GROUP_TIME, self._count_pairs(node)
+            time += row_count * _GROUP_TIME
+            # A test for any row of the same patient ends at the first one.
+            if node.condition or node.kind not in ("semi", "anti", "mark"):
+                row_count = self._count_pairs(node)
             time += row_count * (_PAIR_TIME + _PAIR_AGGREGATE_TIME * len(node.aggregates))
             time += row_count * _HELD_PAIR_TIME * holds_pairs(node)
         return time + self._estimate_part_time(node, row_count, function_count)
