@@ -32,3 +32,15 @@ A run takes 302 CPU minutes, which is 9.4 minutes of 32 cores. With the installa
    during the template's imports saved a quarter of their time in a trial, and the frozen formats take a tenth of a replica's.
 2. The computing pass ends with its longest tests: 203 s for the C kernels under sanitizers, and 176 s for an attack on today's scheduler. Both go when those are replaced.
 3. The tests that measure CPU time concern the interpreter's cost model, and go with it.
+
+
+## After the interpreter
+
+None of these has been timed in a whole run.
+
+- The pass that measured CPU time is gone with the interpreter, and so are the sanitizers and the compilation of the C.
+- The computing tests run beside both other passes again, with a timeout of 30 minutes. The tests that start processes have 24 workers.
+- Garbage collection took 2.2 of the 8.3 CPU s in which a worker collected the computing tests, and is now off then.
+- Scans within a test's process skip the padding of binding.
+
+A node takes 0.5 CPU s to start, its children's template 0.3 to 0.5, and an idle replica 2 to 3% of a core. No import has over a fifth of that.

@@ -24,6 +24,7 @@ from riverbend.engine import executor
 from riverbend.engine.compiled.toolchain import list_instruction_sets
 from riverbend.engine.reference import executor as reference
 from riverbend.storage.format import get_bit_width
+from tests.engine.compiled.harness import omit_binding_padding
 from tests.engine.neighbour_statistics import (
     RARE_CODES,
     NeighbourClinicGenerator,
@@ -147,6 +148,23 @@ def observe_run(plan, parameters, snapshot):
     return Observation(values, source is None, source)
 
 
+def create_observer(plan, parameters):
+    """Return observe_run for any snapshot. It emits the IR only once for each describe_layout."""
+    programs = {}
+
+    def emit_once(plan, domains, snapshot, name, emit_program=executor.emit_program):
+        key = tuple(describe_layout(snapshot))
+        programs[key] = programs.get(key) or emit_program(plan, domains, snapshot, name)
+        return programs[key]
+
+    @functools.cache
+    def observe_snapshot(snapshot):
+        with mock.patch.object(executor, "emit_program", emit_once):
+            return observe_run(plan, parameters, snapshot)
+
+    return observe_snapshot
+
+
 def describe_layout(snapshot):
     """Return the thresholds that the IR may depend on. No statistic or parameter can steer them."""
     return [
@@ -171,11 +189,11 @@ def check_neighbours(observe_snapshot, neighbours):
     return patient.values
 
 
-def check_variants(plan, batch, neighbours, seed):
+def check_variants(plan, batch, neighbours, seed, observe_snapshot):
     """Raise LeakError unless every way to compute the larger dataset gives DuckDB's values."""
     expected = reference.prepare_statistic(plan, neighbours.larger).execute(batch[0])
     snapshots = [*neighbours.parts, neighbours.patient]
-    parts = (executor.prepare_statistic(plan, item).execute(batch[0]) for item in snapshots)
+    parts = (observe_snapshot(item).values for item in snapshots)
     require_equal("reference", sum(parts), expected)
     # Repeatable noise needs the same values from any batch, parts and instruction set.
     names, part_count = list_instruction_sets(), 1 + seed % 4
@@ -194,14 +212,15 @@ def check_seed(seed, directory, statistic_count=STATISTIC_COUNT):
         statistic, plan, batch = generate_statistic(f"{seed}/{number}", generator_type)
         # The generator calls the second table of a join or a subquery b.
         may_list_pairs = "b." in statistic.sql or " OVER " in statistic.sql
-        observe_snapshot = functools.cache(functools.partial(observe_run, plan, batch[0]))
+        observe_snapshot = create_observer(plan, batch[0])
         for index, neighbours in enumerate(datasets):
             if may_list_pairs and neighbours.patient.row_count > MAX_PAIRED_ROW_COUNT:
                 continue
             try:
                 contribution = check_neighbours(observe_snapshot, neighbours)
                 if index == number % len(datasets):
-                    check_variants(plan, batch, neighbours, number)
+                    check_neighbours(functools.partial(observe_run, plan, batch[0]), neighbours)
+                    check_variants(plan, batch, neighbours, number, observe_snapshot)
                 yield "nonzero" if contribution.any() else "zero", ""
             except Exception as error:
                 description = f"case {seed}/{number}/{index}\n{statistic.sql}\n{batch}\n"
@@ -212,7 +231,7 @@ def check_seed(seed, directory, statistic_count=STATISTIC_COUNT):
 def run_campaign(first_seed, seed_count):
     counts = collections.Counter()
     for seed in range(first_seed, first_seed + seed_count):
-        with tempfile.TemporaryDirectory() as directory:
+        with tempfile.TemporaryDirectory() as directory, omit_binding_padding():
             for outcome, description in check_seed(seed, Path(directory)):
                 counts[outcome] += 1
                 if description:
