@@ -54,8 +54,9 @@ def test_busy_hospital_whose_padding_has_outgrown_the_default_states_a_deadline_
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB tests all pairs")
 def test_searched_join_with_a_text_of_a_number_fits_the_default_deadline():
-    sql = """SELECT count(*) FROM visits a WHERE total_cost::VARCHAR LIKE '%9' AND EXISTS (
+    sql = """SELECT count(*) FROM (SELECT max(total_cost) AS cost FROM visits a WHERE EXISTS (
         FROM visits b WHERE b.patient_id = a.patient_id
-        AND b.admit_date - a.admit_date BETWEEN 1 AND 30)"""
+        AND b.admit_date - a.admit_date BETWEEN 1 AND 30) GROUP BY patient_id)
+        WHERE cost::VARCHAR LIKE '%9'"""
     schema = load_default_schema()
     assert find_longer_deadline(compile_statistic(make_statistic(sql), schema), schema) is None
