@@ -5,6 +5,7 @@ from unittest import mock
 import pytest
 
 from riverbend.engine.compiled import program
+from riverbend.engine.compiled.operators import merged_joins
 from riverbend.engine.compiled.toolchain import list_instruction_sets
 from tests.engine.compiled.harness import assert_same_sql
 from tests.engine.test_kept_pairs import RANKED_CONDITIONS, TESTED_CONDITIONS
@@ -71,6 +72,33 @@ def test_frames(frame, uneven_snapshot):
 @pytest.mark.parametrize("link", LINKS)
 def test_searched_joins(link, uneven_snapshot):
     assert_same_sql(uneven_snapshot, build_search_sql(link), 400)
+
+
+# Each link of the dates, with the number of merges that decide it. With 0, it needs a search.
+MERGE_COUNTS = {
+    "b.admit_date - a.admit_date BETWEEN 1 AND 30": 1,
+    "b.admit_date < a.admit_date AND b.admit_date >= a.admit_date - a.length_of_stay": 1,
+    "b.admit_date BETWEEN a.admit_date AND a.admit_date + INTERVAL 9 DAY": 2,
+    "b.admit_date BETWEEN a.admit_date - 3 AND a.admit_date": 2,
+    "b.admit_date BETWEEN a.admit_date + 1 - a.age % 3 AND a.admit_date + a.age % 40 - 1": 2,
+    "b.admit_date > a.admit_date": 1,
+    "b.admit_date - a.admit_date BETWEEN 2 AND 30": 0,
+    "b.admit_date < a.admit_date - 1": 0,
+    "b.admit_date > a.admit_date + a.length_of_stay": 0,
+    "b.admit_date > a.admit_date AND b.visit_type = a.visit_type": 0,
+    "b.age > a.age": 0,
+}
+
+
+@pytest.mark.parametrize(("link", "merge_count"), MERGE_COUNTS.items())
+def test_a_merge_finds_matches_that_adjoin_a_row(link, merge_count, uneven_snapshot):
+    exists = f"EXISTS (FROM visits b WHERE b.patient_id = a.patient_id AND {link} AND {{}})"
+    columns = [exists.format("b.diagnosis_code LIKE 'I%'"), exists.format("b.hba1c > 6")]
+    clauses = f"FROM visits a WHERE a.diagnosis_code >= 'F' AND {exists.format('b.age > 5')}"
+    with mock.patch.object(merged_joins, "_merge_steps", wraps=merged_joins._merge_steps) as merge:
+        assert_same_sql(uneven_snapshot, build_sql(columns, clauses), 400)
+    directions = {call.args[-1] for call in merge.call_args_list}
+    assert len(directions) == merge_count
 
 
 def build_pair_sql(condition):

@@ -29,13 +29,15 @@ from tests.query.harness import make_statistic
 CODES = ["I10", *(f"X{number}" for number in range(99))]
 PAIRS = "FROM visits a JOIN visits b USING (patient_id) WHERE a.age + 1 > b.age // 200"
 EXISTS = "SELECT count(*) FROM visits a WHERE EXISTS (FROM visits b WHERE {} AND {})"
+LATER_LINK = "b.admit_date - a.admit_date BETWEEN 2 AND 30"
 QUERIES = {
     "filter": "SELECT sex, avg(age) FROM visits WHERE diagnosis_code LIKE 'I%' GROUP BY 1",
     "list": "SELECT count(*) FROM visits WHERE diagnosis_code IN $codes",
     "cells": "SELECT age, count(DISTINCT patient_id), sum(ln(age + 1)) FROM visits GROUP BY 1",
     "sort": build_sql(["median(total_cost)"], "FROM visits GROUP BY patient_id, visit_type"),
     "frame": build_window_sql(FRAMES[-1]),
-    "exists": EXISTS.format("b.patient_id = a.patient_id", LINKS[0]),
+    "exists": EXISTS.format("b.patient_id = a.patient_id", LATER_LINK),
+    "merge": EXISTS.format("b.patient_id = a.patient_id", LINKS[0]),
     "search": build_search_sql(LINKS[0]),
     "kept pairs": build_pair_sql("b.admit_date >= a.admit_date"),
     "many kept pairs": build_pair_sql("b.admit_date >= a.admit_date"),
@@ -118,7 +120,9 @@ def pools(tmp_path_factory):
     return snapshots
 
 
-@pytest.mark.parametrize("name", ["filter", "cells", "sort", "frame", "exists", "kept pairs"])
+@pytest.mark.parametrize(
+    "name", ["filter", "cells", "sort", "frame", "exists", "merge", "kept pairs"]
+)
 def test_a_pool_is_within_its_fixed_time_which_one_patient_changes_by_at_most_p(name, pools):
     statistic = make_statistic(QUERIES[name], 100)
     program = CountingProgram(compile_statistic(statistic, pools[0].schema), {}, pools[0])
@@ -141,7 +145,7 @@ def test_a_pool_is_within_its_fixed_time_which_one_patient_changes_by_at_most_p(
     assert np.abs(np.diff(executed_seconds)).max() <= compiled.count_scan_seconds()
 
 
-@pytest.mark.parametrize("name", ["filter", "cells", "frame", "exists"])
+@pytest.mark.parametrize("name", ["filter", "cells", "frame", "exists", "merge"])
 def test_only_the_heights_decide_the_fixed_code(name, tmp_path):
     def write_patients(seed):
         rows = [row for row in generate_rows(seed, 200) if row["admit_date"]]

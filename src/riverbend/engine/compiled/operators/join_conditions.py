@@ -60,6 +60,8 @@ class JoinSides(NamedTuple):
     left: Rows
     right: Rows
     right_columns: Collection[Expression]
+    # Whether each step of both sides is a stored step of one table, whose index is in ORDINAL.
+    shares_ordinals: bool = False
 
     def find_sides(self, *nodes: Expression | None) -> set[bool]:
         """Return False if nodes read a left column, and True if they read a right one."""

@@ -188,7 +188,10 @@ class RelationCompiler:
                 if left.is_single and node.kind == "inner"
                 else order_rows(right, right_inputs)
             )
-        sides, candidates = JoinSides(left, right, set(get_columns(node.right))), None
+        table_index = _find_table_index(node.left)
+        shares_ordinals = table_index is not None and table_index == _find_table_index(node.right)
+        sides = JoinSides(left, right, set(get_columns(node.right)), shares_ordinals)
+        candidates = None
         bound = self.pair_bound
         is_bounded = bound and bound.join is node and not (left.is_single or right.is_single)
         if bound and is_bounded and (pairs := search_kept_pairs(sides, conditions, needed, bound)):
@@ -223,6 +226,15 @@ class RelationCompiler:
                     columns[RANK] = columns[ORDINAL] * max_count + position
                 writer.append_step(row.mask, columns)
         return replace(writer.finish_rows(), is_ordered=RANK not in needed)
+
+
+def _find_table_index(node: Relation) -> int | None:
+    """Return the table of whose stored steps node has a subsequence, if there is one."""
+    if isinstance(node, Filter | Project):
+        return _find_table_index(node.input)
+    if isinstance(node, Join) and node.kind not in ("inner", "left"):
+        return _find_table_index(node.left)
+    return node.table_index if isinstance(node, Scan) else None
 
 
 def _is_total(function: WindowFunction) -> bool:

@@ -27,6 +27,7 @@ from riverbend.engine.compiled.operators.join_conditions import (
     Search,
     plan_search,
 )
+from riverbend.engine.compiled.operators.merged_joins import merge_matches
 from riverbend.engine.compiled.operators.ranges import (
     MAX_UNORDERED_STEP_COUNT,
     SearchTable,
@@ -248,6 +249,8 @@ def search_matches(
         return None
     others = search.others
     if not others:
+        if list(aggregates) == [EXISTENCE] and (rows := merge_matches(sides, search, MATCH_COUNT)):
+            return rows
         return _aggregate_ranges(sides, search, aggregates)
     if len(others) > 1:
         return None
