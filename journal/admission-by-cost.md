@@ -32,6 +32,18 @@ The load was 20, 40 and 100 runs over pairs within 1 s, each on three of four ho
 
 The first cost arrived 0.45 s after the first run, since the statistic had no plan yet. Hospitals therefore also report a cost when they plan a new request, so that an ordinary first burst does not wait.
 
+## The escrow window as a cost
+
+A cost omitted the round trips of an escrow window below one charge. Of 80 simultaneous runs with a deadline of 10 s and reports of 0.1 s, all were admitted and 41 were late.
+
+| Attempt | Result |
+|---|---|
+| The hospital adds the window's time to the cost that it reports | No gain. The runs were admitted before it could report, and its last cost was from before it had measured a report. |
+| The hub computes it from the run's epsilon, the last reported window and the duration of reports | 65 were admitted. Each of three machines saw only its own uncommitted admissions, and did not price the first few. |
+| Runs of 0.1 s or more are all priced, and wait while the other machines could be proposing 2 s of work | None is late. |
+
+The last rule also covers costly scans, which had the same excess.
+
 ## What remains
 
 - A long round counts as if only one replica could take it. That is up to twice too high for rounds of 0.4 to 4 s.
@@ -41,4 +53,3 @@ The first cost arrived 0.45 s after the first run, since the statistic had no pl
 - Other researchers' later runs can overtake a dominant researcher's admitted ones, and make those late.
 - Tenfold still had 4.6% of its runs refused on 128 machines, after 2 to 3 s. The largest hospital answered about 120 runs a second while the burst arrived, and 450 afterward, so the hub expected 25 s
   of work that ended after 12 to 16 s. A larger share of the deadline would admit them, but would make runs late in a flood whose speed does not rise.
-- A cost omits the round trips of an escrow window below one charge. Of 80 simultaneous runs with a deadline of 10 s and reports of 0.1 s, all were admitted and 41 were late.

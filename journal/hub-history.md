@@ -40,3 +40,17 @@ Documents and approvals are 3 of the 4.2 GB. Moving them into archives would giv
 
 The benchmark's first version showed 0.3 s, because the empty replica replayed a log that had never been compacted, and got no history.
 It now fills the log, and prints the size that the replica has.
+
+## Backups that copy an archive once
+
+Archives are nine tenths of a year's backup, and never change. With `node backup --archives DIRECTORY`, they are kept in that directory, and the tar file lists their ids and sizes.
+
+- **Each backup still reads every archive there.** Trusting a name and a size would let one damaged file spoil all later backups unnoticed. The items' checksums need no further hash, and a damaged copy is replaced.
+- **It is an option,** since a tar file of 0.5 restores by itself, and scripts depend on that.
+- **Only archives without an erasure are shared.** Small blobs are extended and deleted within minutes, so they would fill the directory with files that nothing collects.
+- **A restore keeps the intact archives that the disk has.**
+
+## A preview that lists no old approval
+
+The preview read every approval with unused runs, in pages of 10,000. The hub now lists the newest 1,000, and groups the older ones by epsilon and unused runs.
+For a group, the request cap is applied without its requests' spending, so the total stays an upper bound. SQLite still reads each approval once; a running total would have to follow every vote, run and loss.
