@@ -109,6 +109,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Deadlines stop while the hub has no quorum](deadlines-during-outages.md)
 - [The hub's packed run path](packed-run-path.md)
 - [A run's time outside the workers](run-latency.md)
+- [Thousand on 0.6](thousand.md)
 - [A year of history at the hub](hub-history.md)
 - [The hub's followers, verification and admissions](hub-followers.md)
 - [Scaling the hub out](hub-scale-out.md)

@@ -43,9 +43,12 @@ A cost omitted the round trips of an escrow window below one charge. Of 80 simul
 | Runs of 0.1 s or more are all priced, and wait while the other machines could be proposing 2 s of work | None is late. |
 
 The last rule also covers costly scans, which had the same excess.
+At first every window had a cost. On a starved machine reports became seven times slower within a burst, so the open runs were priced far above the finished ones, and runs that fitted were refused.
+Only windows of under 12 charges count now.
 
 ## What remains
 
+- On a starved machine, a hospital answers 9 runs a second while a burst arrives and several times as many afterward. Runs that arrive over 3 s into that backlog are refused although they would be in time. Letting the first such runs wait a tenth of their deadline gave 0, 6 and 61 failed runs of 500, against 0 and 83, so it was not kept.
 - A long round counts as if only one replica could take it. That is up to twice too high for rounds of 0.4 to 4 s.
 - A hospital with one running replica cannot leave one to cheap runs, so those can be late behind a costly run.
 - Runs that are free by reuse count at their full cost until the measured speed shows otherwise.

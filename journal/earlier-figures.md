@@ -151,7 +151,7 @@ A hospital that loses a replica also loses a third of its workers, and the added
 
 Thousand has 1,000 hospitals with 10 million rows in all, and 25,000 runs within 2 s. Its 3,000 hospital nodes shared 31 machines of 8 cores, beside 8 hub and 10
 load machines. One burst over four of the statistics had a p99 of **18.9 s**, against a target of 5 s. Every run was complete, and 12,400 partials were checked.
-The bottleneck is [the hub](../docs/hub.md#measurements), which alone takes 11 to 12 s.
+The bottleneck is [the hub](#the-hub-alone-in-02-to-05), which alone takes 11 to 12 s.
 
 Growth and refusals were measured only on the hub alone.
 
@@ -176,3 +176,23 @@ has the profile.
 ## Resources
 
 Right after Burst, the median node of 0.2 held 125 MB with its workers.
+
+## The hub alone, in 0.2 to 0.5
+
+`python -m benchmarks.hub --preset burst|growth|thousand --new-connections` loads the hub alone, with scripted owners and no added network delay. `--trace` adds the steps inside the hub, and
+`python -m benchmarks.hub_path` has real hospitals behind a delaying proxy; the [journal](run-latency.md) has their figures. For the table, owners answered after 30 ms. Each figure is the worst of ten load machines' p99 in one burst, at commit 903692f. Each cell is one start.
+Every machine is a virtual one with 8 cores, of which network tunnels use about one under load. Three of the hub's machines vote.
+
+| Hospitals, runs | 3 machines, s | 5 | 8 | Bottleneck |
+|---|---|---|---|---|
+| 40, 500 in 1 s | 0.19, 0.18, 0.20 | 0.25, 0.23, 0.22 | 0.27, 0.23, 0.22 | Not profiled; the scripted delays and the batch periods |
+| 200, 5,000 in 2 s | 1.05, 1.20, 1.33 | 1.18, 1.68, 1.36 | 0.71, 0.83, 0.90 | Not profiled; probably as below |
+| 1,000, 25,000 in 2 s | 14.5, 31.3 | 13.9, 12.6 | 12.1, 11.2 | On 3 machines, all cores. On 8, each replica's thread, which applies every answer. |
+
+The last row misses its targets of 2 s, and of twice the speed on 8 machines as on 3 in every burst. After it, a node keeps 3.6 GB of private memory on 3 machines,
+and 0.9 GB on 8.
+
+`--preset burst --runs 5000 --owner-rate 100` is ten times Burst's rate. Three machines refused 3,183 runs, each load machine's after a median of 0.30 to 0.46 s; the
+target is 0.5 s. `retry_after_seconds` was within a factor of two of the true time for 85 to 91% of them, and 85 to 89% were admitted at their first retry.
+
+With 200 unread results of 9 MB, `python -m benchmarks.hub_resources` shows a node's private memory at 99 MB for one connection, and 296 MB for 200.

@@ -53,4 +53,9 @@ Archives are nine tenths of a year's backup, and never change. With `node backup
 ## A preview that lists no old approval
 
 The preview read every approval with unused runs, in pages of 10,000. The hub now lists the newest 1,000, and groups the older ones by epsilon and unused runs.
-For a group, the request cap is applied without its requests' spending, so the total stays an upper bound. SQLite still reads each approval once; a running total would have to follow every vote, run and loss.
+For a group, the request cap is applied without its requests' spending, so the total stays an upper bound. SQLite still reads each approval once, in ranges between which the replica applies commands, since one query held its thread for 0.48 s; a running total would have to follow every vote, run and loss.
+
+## A whole year, measured
+
+At commit f01a59d3, one virtual machine with 8 cores held all three replicas, each with 4,168 MB of state and only 98 MB of archives. A restart took 3.0 s, and **an empty replica voted after 18.8 s.**
+Lists took 4 to 116 ms. The preview had 1,200 rows and took 0.49 s, before its query was divided into ranges. So documents and approvals stay in the state: moving them would shorten each backup and catch-up by about two thirds, but no target needs it.

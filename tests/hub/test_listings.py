@@ -2,6 +2,8 @@
 
 from decimal import Decimal
 
+import pytest
+
 from riverbend.client import forecasts, models
 from riverbend.hub import listings
 from riverbend.model.epsilon import parse_epsilon
@@ -38,7 +40,9 @@ def test_each_decision_selects_only_the_own_hospitals_requests(network):
     ]
 
 
-def test_old_approvals_with_equal_fields_share_a_row(network, monkeypatch):
+@pytest.mark.parametrize("range_size", [1, 2, 2000])
+def test_old_approvals_with_equal_fields_share_a_row(network, monkeypatch, range_size):
+    monkeypatch.setattr(listings, "APPROVAL_RANGE_SIZE", range_size)
     monkeypatch.setattr(listings, "SEPARATE_APPROVAL_COUNT", 1)
     data_owner, request_ids = network.issue_credentials("a-owner", "data_owner", "a"), []
     for owners in ("ab", "ac", "a", "abc"):

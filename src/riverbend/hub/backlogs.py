@@ -17,6 +17,9 @@ MIN_COST_SECONDS = 0.001
 LONG_COST_SECONDS = 1.0
 # An idle owner has not measured its reports, so each counts as at least this long.
 _MIN_REPORT_SECONDS = 0.05
+# A window of this many charges rarely binds. Its cost would vary with the reports' duration, and so
+# distort the measured speed.
+_WIDE_WINDOW_CHARGE_COUNT = 12
 _MAX_COST_COUNT = 1024
 # A backlog is counted again after this long, or after the second for each open run of the hub.
 _SAMPLE_SECONDS, _SAMPLE_SECONDS_PER_RUN = 0.1, 100e-6
@@ -98,7 +101,8 @@ class Backlogs:
 
         Its debit is in the window for two reports: that of its receipt, and that of its envelope.
         """
-        if not (epsilon and (window := self._state.escrow_windows.get(owner))):
+        window = self._state.escrow_windows.get(owner, 0)
+        if not 0 < window < _WIDE_WINDOW_CHARGE_COUNT * epsilon:
             return 0.0
         report_seconds = self._state.owner_loads[owner].report_milliseconds / 1000
         return 2 * max(report_seconds, _MIN_REPORT_SECONDS) / (window // epsilon or 1)

@@ -3,7 +3,7 @@
 import collections
 import contextlib
 import functools
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import msgspec
@@ -62,7 +62,7 @@ ifnull((
         WHERE runs.request = requests.sequence AND instr(contributors, :contributor)
     )) FROM model_requests WHERE model_requests.request = requests.sequence AND round_count > 1
 ), 0) AS open_fit_count FROM decisions CROSS JOIN requests ON request = sequence
-WHERE owner = :group AND request < :last AND decisions.state = 'approved'
+WHERE owner = :group AND request BETWEEN :first AND :last AND decisions.state = 'approved'
 AND requests.state IN ('pending', 'integrated') AND (
     is_library OR run_count < max_runs OR open_fit_count > 0
     OR id IN (SELECT value FROM json_each(:open_ids))
@@ -77,6 +77,8 @@ iif(id IN (SELECT value FROM json_each(:separate_ids)), request, 0) ORDER BY 1 D
 """
 # So many of a hospital's newest approvals have a row of their own.
 SEPARATE_APPROVAL_COUNT = 1000
+# The older ones are read in ranges of so many requests, each of which takes about 10 ms.
+APPROVAL_RANGE_SIZE = 2000
 
 
 def _build_visibility_filter(caller: Identity, is_list: bool = False) -> str:
@@ -224,31 +226,39 @@ class Listings:
             return row
         return msgspec.structs.replace(row, run_count=self.count_visible_runs(caller, row.id))
 
-    def list_approvals(
+    def iterate_approvals(
         self, caller: Identity, request_ids: list[str]
-    ) -> list[hub_calls.ApprovalRow]:
-        """Answer ListApprovals."""
+    ) -> Iterator[list[hub_calls.ApprovalRow]]:
+        """Yield the rows of ListApprovals in pages, between which commands may be applied."""
         self._check_list([caller.group])
         open_counts = self._count_open_runs(caller.group)
         parameters = {
             "group": caller.group,
+            "first": 0,
             "last": 2**62,
             "limit": SEPARATE_APPROVAL_COUNT,
             "separate_ids": msgspec.json.encode([*request_ids, *open_counts]).decode(),
             "open_ids": msgspec.json.encode(list(open_counts)).decode(),
             "contributor": encode(caller.group),
         }
+
+        def build_page(rows: list[tuple[Any, ...]]) -> list[hub_calls.ApprovalRow]:
+            return [
+                hub_calls.ApprovalRow(
+                    key, dataset, epsilon, run_count + open_counts[key], bool(is_library), *counts
+                )
+                for _, key, dataset, epsilon, run_count, is_library, *counts in rows
+            ]
+
         self._state.runs.save_rows()
         rows = self._query_known_decisions(_NEW_APPROVALS_QUERY, parameters).fetchall()
-        if len(rows) == SEPARATE_APPROVAL_COUNT:
-            parameters["last"] = rows[-1][0]
-            rows += self._query_known_decisions(_OLD_APPROVALS_QUERY, parameters)
-        return [
-            hub_calls.ApprovalRow(
-                key, dataset, epsilon, run_count + open_counts[key], bool(is_library), *counts
+        yield build_page(rows)
+        end = rows[-1][0] if len(rows) == SEPARATE_APPROVAL_COUNT else 0
+        for last in range(end - 1, 0, -APPROVAL_RANGE_SIZE):
+            parameters |= {"first": last - APPROVAL_RANGE_SIZE + 1, "last": last}
+            yield build_page(
+                self._query_known_decisions(_OLD_APPROVALS_QUERY, parameters).fetchall()
             )
-            for _, key, dataset, epsilon, run_count, is_library, *counts in rows
-        ]
 
     def _count_open_runs(self, owner: str) -> collections.Counter[str]:
         """Return, by request id, the runs within max_runs that owner may still be charged for."""

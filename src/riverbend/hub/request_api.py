@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from riverbend.consensus.replica import Replica
 from riverbend.hub.listings import Listings
@@ -36,6 +37,7 @@ _USER_ROLES: list[Role] = ["researcher", "data_owner", "operator", "admin"]
 # A read waits this long for a hospital to veto a request, or to report what the hub may have lost.
 _OUTCOME_WAIT_SECONDS = 2.0
 _OUTCOME_POLL_SECONDS = 0.1
+_PAGE_INTERVAL_SECONDS = 0.002
 
 
 class RequestApi:
@@ -194,7 +196,18 @@ class RequestApi:
         self, caller: Identity, call: hub_calls.ListApprovals
     ) -> list[hub_calls.ApprovalRow]:
         await self.prepare_read(caller)
-        return self._listings.list_approvals(caller, call.request_ids)
+        pages = self._listings.iterate_approvals(caller, call.request_ids)
+        rows, separate_ids = next(pages), set(call.request_ids)
+        groups: dict[object, hub_calls.ApprovalRow] = {}
+        for page in pages:
+            for row in page:
+                key = row.id if row.id in separate_ids else replace(row, id="", request_count=0)
+                if newest := groups.get(key):
+                    row = replace(newest, request_count=newest.request_count + row.request_count)
+                groups[key] = row
+            # A year's approvals take half a second, which would stall every run.
+            await asyncio.sleep(_PAGE_INTERVAL_SECONDS)
+        return [*rows, *groups.values()]
 
     async def _list_absent_owners(
         self, caller: Identity, _call: hub_calls.ListAbsentOwners
