@@ -300,6 +300,6 @@ def test_a_long_queue_delays_no_binding_below_the_limit_of_open_runs():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the early speed is trusted")
 def test_no_run_is_refused_for_an_owner_that_is_starved_only_while_they_arrive():
     hub = Hub(run_seconds=1 / 60, reported_seconds=0.001)
-    hub.advance_time(8, 45, speed=0.1)
+    hub.advance_time(10, 50, speed=0.1)
     hub.advance_time(20)
     assert not hub.refusal_waits
