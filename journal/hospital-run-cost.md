@@ -7,7 +7,7 @@
 
 ## Where it goes
 
-With 12 hospitals and 500 runs in a second on five cores, a commit and a report each had 25 to 33 runs, and a round 11 to 14. One streamed pull brings 20 to 100 runs, so one call for a pull and a report would save nothing.
+With 12 hospitals and 500 runs in a second on five cores, a commit and a report each had 25 to 33 runs, and a round 11 to 14. Runs arrive as the interim replies of one pull, so one call for a pull and a report would save no message.
 What remains is work for each run. These are shares of a leader's samples in a backlog of 1,800 runs, at 0.8 ms each:
 
 | Part | Share |
