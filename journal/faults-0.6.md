@@ -40,7 +40,7 @@ The first trial showed runs that were offered up to 0.45 s late. That was the si
 ## Power losses
 
 With small data on loopback, a power loss of 3 s gave a p99 of 5.8 s at the hub and 7.8 s at a hospital, against 0.23 s. Both were measured once, without bytecode, and the hospital also lost its compiled plans.
-Two waits were then shortened, and their gain was not measured.
+Two waits were then shortened. One later burst each gave 4.7 and 5.9 s, against 0.3 to 0.4 s, with bytecode and the plans kept, so the difference is not theirs alone.
 
 | Wait | Before | Now |
 |---|--:|--:|

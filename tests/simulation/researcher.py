@@ -121,6 +121,13 @@ class Researcher:
         await self.call_for_run(run_id, hub_calls.ResumeRun(run_id))
         return await self.wait_for_result(run_id)
 
+    def _is_surplus_run(self, run_id, error):
+        """A loss of the hub can leave a request with over max_runs. It resumes no unpaid one."""
+        debits = (model.debits.get(run_id) for model in self._checker.ledgers.models.values())
+        is_unpaid = all(debit.state == "refunded" for debit in debits if debit)
+        is_refused = str(error).startswith(hub_calls.MAX_RUNS_MESSAGE)
+        return is_refused and is_unpaid and self._checker.losses.counts[HUB_GROUP]
+
     async def read_closures(self, run_id):
         """After the faults: make the run final, and read each of its closures."""
         await self.return_result(run_id)
@@ -137,7 +144,7 @@ class Researcher:
             is_lost = self._checker.losses.counts[HUB_GROUP]
             assert is_lost or run_id not in self._checker.hub.answers, "an admitted run was lost"
         except ConflictError as error:
-            assert is_lost_result(error), error
+            assert is_lost_result(error) or self._is_surplus_run(run_id, error), error
         generations = list(self._checker.hub.closures[run_id])
         for generation in generations:
             if generation not in self._checker.results.closure_answers[run_id]:
