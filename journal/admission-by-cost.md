@@ -44,11 +44,12 @@ A cost omitted the round trips of an escrow window below one charge. Of 80 simul
 
 The last rule also covers costly scans, which had the same excess.
 At first every window had a cost. On a starved machine reports became seven times slower within a burst, so the open runs were priced far above the finished ones, and runs that fitted were refused.
-Only windows of under 12 charges count now.
+That was up to 83 of 500. Only windows of under 12 charges count now, and four such bursts had no refusal.
 
 ## What remains
 
-- On a starved machine, a hospital answers 9 runs a second while a burst arrives and several times as many afterward. Runs that arrive over 3 s into that backlog are refused although they would be in time. Letting the first such runs wait a tenth of their deadline gave 0, 6 and 61 failed runs of 500, against 0 and 83, so it was not kept.
+- A hospital that is starved for 3 s after it has 225 open runs gets no more, even if its speed would rise in time. A rule that let the first such runs wait a tenth of their deadline was tried on a starved machine.
+  Three bursts of 500 had 0, 6 and 61 late runs, whose cause was not found, and four without it had none. It was not kept.
 - A long round counts as if only one replica could take it. That is up to twice too high for rounds of 0.4 to 4 s.
 - A hospital with one running replica cannot leave one to cheap runs, so those can be late behind a costly run.
 - Runs that are free by reuse count at their full cost until the measured speed shows otherwise.
