@@ -42,6 +42,18 @@ STEP = Column("#step", INTEGER)
 Needed = Sequence[Expression]
 
 
+@dataclass(frozen=True, eq=False)
+class _SelectingReader:
+    """Reads the rows of source in the lanes that test returns. Both have the same columns."""
+
+    source: Callable[[Scalar], Row]
+    test: Callable[[Row], Mask]
+
+    def __call__(self, step: Scalar) -> Row:
+        row = self.source(step)
+        return row.select_lanes(self.test(row))
+
+
 @dataclass(frozen=True)
 class Rows:
     """read_row emits the code that reads one step. It is safe, but meaningless, past the last."""
@@ -66,8 +78,8 @@ class Rows:
 
     def select_rows(self, test: Callable[[Row], Mask]) -> "Rows":
         """Return the rows in the lanes that test returns."""
-        rows = self.map_rows(lambda row: row.select_lanes(test(row)))
-        return replace(rows, is_compact=False, is_dense=self.is_single)
+        read_row = _SelectingReader(self.read_row, test)
+        return replace(self, read_row=read_row, is_compact=False, is_dense=self.is_single)
 
     def filter_rows(self, conditions: Sequence[Expression]) -> "Rows":
         """Return the rows for which all conditions are TRUE."""
@@ -225,17 +237,24 @@ class RowWriter:
 
 
 def compact_rows(rows: Rows, stored: Needed = ()) -> Rows:
-    """Return rows without the steps that have none. The columns stored are computed only once."""
-    if rows.is_single or ((rows.is_compact or rows.is_dense) and not stored):
+    """Return rows without the steps that have none, if the function skips steps.
+
+    The columns stored are computed only once.
+    """
+    keeps_steps = rows.is_compact or rows.is_dense or not get_function().skips_steps
+    if rows.is_single or (keeps_steps and not stored):
         return rows
     writer, steps = RowWriter(rows.max_step_count), IndexArray(rows.max_step_count)
     with rows.iterate_rows() as (step, row):
         values = {node: evaluate(node, row) for node in stored}
         steps.store_index(writer.append_step(row.mask, values), step)
-    masks = writer.finish_rows()
+    masks, read_columns = writer.finish_rows(), rows.read_row
+    # The masks are stored. LLVM would drop a repeated test, but its cycles would be counted.
+    while isinstance(read_columns, _SelectingReader):
+        read_columns = read_columns.source
 
     def read_row(step: Scalar) -> Row:
         row = masks.read_row(step)
-        return Row(row.mask, {**rows.read_row(steps.load_index(step)).columns, **row.columns})
+        return Row(row.mask, {**read_columns(steps.load_index(step)).columns, **row.columns})
 
     return replace(rows, step_count=masks.step_count, read_row=read_row, is_compact=True)
