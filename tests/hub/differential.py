@@ -231,6 +231,10 @@ class Comparison:
     def _apply(self, command, old_command=None):
         index = next(self._numbers)
         expected = self._old.apply(index, encode(old_command or command))
+        if isinstance(command, commands.StartSession) and not isinstance(expected, RiverbendError):
+            # Format 5 had the version, but did not return it.
+            version = self._old.owners.get_network_records().version
+            expected = replace(expected, records_version=version)
         if self._new:
             for state in (self._new, self._unflushed):
                 result = describe_result(state.apply(index, encode(command)), Run)
