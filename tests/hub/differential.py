@@ -29,7 +29,7 @@ from riverbend.privacy.limits import PriceTerms
 from riverbend.protocol.budgets import BudgetStatus, Policy
 from riverbend.protocol.documents import compute_request_id
 from riverbend.protocol.encoding import Signed, decode, encode
-from riverbend.protocol.hub_calls import Answer, Attempt, Outcome, Report
+from riverbend.protocol.hub_calls import Answer, Attempt, Outcome, Report, Session
 from riverbend.protocol.network_records import MembershipDocument
 from riverbend.protocol.schema import load_default_schema
 from riverbend.system.errors import RiverbendError
@@ -234,7 +234,7 @@ class Comparison:
         if isinstance(command, commands.StartSession) and not isinstance(expected, RiverbendError):
             # Format 5 had the version, but did not return it.
             version = self._old.owners.get_network_records().version
-            expected = replace(expected, records_version=version)
+            expected = Session(*astuple(expected), records_version=version)
         if self._new:
             for state in (self._new, self._unflushed):
                 result = describe_result(state.apply(index, encode(command)), Run)
