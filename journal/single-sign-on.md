@@ -65,3 +65,9 @@ raised a reinstatement above a later, published revocation, so reinstatements ke
   the verifier itself. At commit 01d45d39, one login and three renewals also passed with npm's `oidc-provider` 8 and rotating
   refresh tokens; a renewal with the following call took 0.1 to 0.2 s. No hosted provider was tried.
 - The issuer has no rate limit, metrics or console page, and does not know the revocation list.
+
+## Defects that a review found
+
+- A login with the key of an existing session replaced that session, so `end-sessions` missed a lost laptop's certificate. The issuer now refuses such a key, and a client refuses a renewal under another name.
+- A restore of the issuer can lose sessions, so `end-sessions` prints at least the present time plus `certificate_seconds`.
+- `email_verified` of the user info was applied to another address in the ID token. It now applies only to the address of its own source.

@@ -1,10 +1,14 @@
 """A name stays with its subject when a restore of the issuer has lost its record."""
 
+import datetime
+import re
+
 import pytest
 
 import riverbend
 from riverbend import PermissionDeniedError
 from tests.console.studies import approve_study, submit_study
+from tests.login.conftest import read_identity
 
 
 def delete_account(issuer, name):
@@ -40,3 +44,12 @@ def test_the_operator_can_assign_a_name(issuer, cli, tmp_path):
         issuer.log_in("subject-1", tmp_path / "first")
     assert name in cli.read_error(6, *arguments, f"second@{issuer.name}", "subject-2")
     assert "USER@" in cli.read_error(3, *arguments, "../secret", "subject-3")
+
+
+def test_end_sessions_covers_the_certificate_of_a_lost_session(issuer, cli, tmp_path):
+    login = issuer.log_in("lost-session", tmp_path)
+    identity = read_identity(login)
+    (issuer.directory / "data/sessions" / f"{identity.public_key.hex()}.json").unlink()
+    output = cli.run("issuer", "end-sessions", issuer.config_path, login.name).stdout
+    expiry = datetime.datetime.fromisoformat(re.search("after (.*) UTC", output)[1] + "Z")
+    assert expiry.timestamp() >= identity.expires_at

@@ -35,12 +35,13 @@ from tests.login.conftest import send_request, submit_sign_in_form
 from tests.portability.test_restricted_client import CLIENT_COMMAND
 
 
-def replace_id_token(key=None, algorithm="RS256", **changes):
+def replace_id_token(key=None, algorithm="RS256", omitted_names=(), **changes):
     """Return an edit_tokens that signs changed claims, by default with the provider's key."""
 
     def edit_tokens(tokens):
         token = jws.extract_compact(tokens["id_token"].encode())
         header, claims = token.headers() | {"alg": algorithm}, json.loads(token.payload) | changes
+        claims = {name: value for name, value in claims.items() if name not in omitted_names}
         if algorithm == "none":
             parts = (
                 base64.urlsafe_b64encode(json.dumps(item).encode()) for item in (header, claims)
@@ -137,6 +138,16 @@ def test_a_bad_token_changes_nothing(issuer, monkeypatch, tmp_path, edit_tokens,
         issuer.log_in("subject-3", tmp_path / "profile")
     assert issuer.read_files() == expected_files
     assert not any(tmp_path.iterdir())
+
+
+def test_the_user_info_cannot_verify_another_address(issuer, monkeypatch, tmp_path):
+    options = {"omitted_names": ["email_verified"]}
+    edit_tokens = replace_id_token(email=f"director@{issuer.name}", **options)
+    monkeypatch.setattr(issuer.provider, "edit_tokens", edit_tokens)
+    with pytest.raises(PermissionDeniedError, match="has not verified the address director@"):
+        issuer.log_in("intern", tmp_path)
+    monkeypatch.setattr(issuer.provider, "edit_tokens", replace_id_token(**options))
+    assert issuer.log_in("intern", tmp_path).name == f"intern@{issuer.name}"
 
 
 def test_a_reassigned_address_does_not_give_its_name(issuer, tmp_path):

@@ -3,12 +3,15 @@
 import contextlib
 import os
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 
 import riverbend
 from riverbend import PermissionDeniedError, UnavailableError
+from riverbend.deploy.authority import load_private_key
 from riverbend.deploy.backup import create_backup, restore_backup
+from riverbend.login import browser
 from riverbend.system.configuration import Profile, load_config
 from riverbend.transport.identity import Credentials
 from tests.login.conftest import read_identity, send_request, wait_until_expired
@@ -133,3 +136,22 @@ def test_the_hub_accepts_only_ones_own_earlier_signature(issuer, request_path, t
             client.submit_request(request_path)
         client.asynchronous.credentials.sign = own.sign
         assert client.submit_request(request_path).state == "pending"
+
+
+@pytest.mark.parametrize("subject", ["key-owner", "key-finder"])
+def test_a_login_cannot_replace_a_session(issuer, monkeypatch, tmp_path, subject):
+    issuer.log_in("key-owner", tmp_path / "first")
+    key = load_private_key(tmp_path / "first/login.key")
+    expected_files = issuer.read_files()
+    monkeypatch.setattr(browser, "Ed25519PrivateKey", SimpleNamespace(generate=lambda: key))
+    with pytest.raises(PermissionDeniedError, match="key of an existing session"):
+        issuer.log_in(subject, tmp_path / "second")
+    assert issuer.read_files() == expected_files
+
+
+def test_a_renewal_cannot_change_the_name(issuer, tmp_path):
+    login = issuer.log_in("renamed", tmp_path)
+    name = f"original@{issuer.name}"
+    write_delegated_certificate(tmp_path / "login.key", issuer.files, name, validity_seconds=-60)
+    with pytest.raises(PermissionDeniedError, match=f"a certificate of {login.name}"):
+        count_datasets(login)

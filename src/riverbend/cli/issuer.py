@@ -75,11 +75,12 @@ def list_researchers(config_path: Path, output_format: OutputFormat) -> None:
 @click.argument("name", metavar="NAME", help="A researcher, USER@ISSUER.")
 def end_sessions(config_path: Path, name: str) -> None:
     """Stop the renewals on all of a researcher's machines. She may log in again."""
-    store = IssuerStore(_read_data_directory(config_path))
+    config = load_issuer_config(config_path)
+    store = IssuerStore(Path(config.data_directory))
     with store.lock_directory():
         if name not in store.list_accounts():
             raise NotFoundError(f"{name!r} has never logged in; see `riverbend issuer list`")
-        _print_ended_sessions(store.end_sessions(name))
+        _print_ended_sessions(store.end_sessions(name), config.certificate_seconds)
 
 
 @command.command("assign")
@@ -88,13 +89,16 @@ def end_sessions(config_path: Path, name: str) -> None:
 @click.argument("subject", metavar="SUBJECT", help="Her claim `sub` at the provider.")
 def assign_name(config_path: Path, name: str, subject: str) -> None:
     """Give a name to a subject of the provider, and end the name's sessions."""
-    sessions = Issuer(load_issuer_config(config_path)).assign_name(name, subject)
+    config = load_issuer_config(config_path)
+    sessions = Issuer(config).assign_name(name, subject)
     print_text(f"Assigned {name} to the subject {subject!r}.")
-    _print_ended_sessions(sessions)
+    _print_ended_sessions(sessions, config.certificate_seconds)
 
 
-def _print_ended_sessions(sessions: list[Session]) -> None:
-    expires_at = max([time.time(), *(item.certificate_expires_at for item in sessions)])
+def _print_ended_sessions(sessions: list[Session], certificate_seconds: int) -> None:
+    # A restore of the issuer may have lost a session, or the record of its latest renewal.
+    latest_expiry = time.time() + certificate_seconds
+    expires_at = max([latest_expiry, *(item.certificate_expires_at for item in sessions)])
     expiry = datetime.datetime.fromtimestamp(expires_at, datetime.UTC)
     print_text(
         f"Ended {len(sessions)} session(s). No certificate is valid after {expiry:%F %T} UTC."

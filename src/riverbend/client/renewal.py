@@ -114,7 +114,11 @@ class RenewingCredentials(Credentials):
                 stored._private_key,
                 _EARLY_TIMEOUT_SECONDS if is_early else _TIMEOUT_SECONDS,
             )
-            verify_issued_certificate(reply.certificate, stored._private_key, self.verifier)
+            identity = verify_issued_certificate(
+                reply.certificate, stored._private_key, self.verifier
+            )
+            if identity.name != stored.identity.name:
+                raise PermissionDeniedError(f"the issuer returned a certificate of {identity.name}")
             write_identity(path, stored._private_key, reply.certificate)
 
 

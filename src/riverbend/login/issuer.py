@@ -83,6 +83,8 @@ class Issuer:
         if not self.store.find_name(account):
             self._check_new_name(self._derive_name(claims), account)
         with self.store.lock_directory():
+            if self.store.find_session(public_key.public_bytes_raw().hex()):
+                raise PermissionDeniedError("signing_request has the key of an existing session")
             if not (name := self.store.find_name(account)):
                 self.store.register_name(name := self._derive_name(claims), account)
             session = Session(name, grant.refresh_token, time.time() + session_seconds)

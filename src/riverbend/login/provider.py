@@ -96,7 +96,13 @@ class Grant:
         user_info: Claims = fetch_json(url, dict, headers=headers)
         if claims and user_info.get("sub") != claims["sub"]:
             raise PermissionDeniedError("the provider's user info is of another subject")
-        return user_info | claims
+        merged = user_info | claims
+        # email_verified applies only to the address of its own source.
+        merged["email_verified"] = None
+        for source in (user_info, claims):
+            if "email_verified" in source and source.get("email") == merged.get("email"):
+                merged["email_verified"] = source["email_verified"]
+        return merged
 
 
 def fetch_metadata(config: IssuerConfig) -> Metadata:
