@@ -31,7 +31,7 @@ The file keeps LZ4 compression, since it would otherwise take 66 bytes a row. Pe
 Further connections import the first one's snapshot, and lock with `NOWAIT`. A wait behind a `TRUNCATE` that waits for the first connection would be a deadlock that the server cannot see.
 If the server refuses one, the load continues with fewer. A view has no pages, so it is read over one connection.
 
-A URL on the command line may hold a password. Refusing it would not undo its first exposure, so the command executes itself again with the URL in its environment.
+A URL on the command line may hold a password. The command first executed itself again with the URL in its environment, which left the password in the process list for 0.09 to 0.14 s of every nightly load. It now refuses such a URL, so the exposure happens at most once.
 
 ## The data date
 
@@ -44,3 +44,9 @@ that a debit and its sources have one question holds unchanged. No plan mixes tw
 
 The age counts from the source's debit, in UTC days, and is checked when the debit is applied. Any exclusion list in the ledger after an import ends its reuse.
 Ending it only if the list has grown would let a researcher read from a charge that somebody opted out that day.
+
+## Defects that a review found
+
+- Publishing the current snapshot again, as `dataset confirm` does, gave rows that predate an exclusion list a later ledger position, so `reuse_days` applied to them. The log now compares the list's version when it applies a publication, which also orders it against a concurrent exclusion, and repeats the list's ledger entry after such a republication. Repeating it after every unchanged snapshot id was rejected: without a salt, that would show the hub that no patient had changed.
+- A draw's age came from the leader's timestamp, so one clock that was ahead extended `reuse_days`. It now also counts from the committed day at the debit. Requiring only a non-negative age would have allowed the reuse again once the calendar reached the timestamp.
+- The shrink check compared row counts after exclusions, so a refused import showed that a listed patient was present, and kept her rows published. It now compares the counts before exclusions.

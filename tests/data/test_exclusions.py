@@ -4,6 +4,7 @@ import hashlib
 
 import pyarrow as pa
 import pytest
+from msgspec.structs import replace
 
 from riverbend.importing.exclusions import compute_tokens, parse_identifiers
 from riverbend.importing.importer import import_files
@@ -63,7 +64,10 @@ def test_the_snapshot_equals_that_of_an_export_without_the_patient(stored, liste
     report = import_patients(
         tmp_path / "a", [stored, *others], exclusion_list=exclusion_list, expected_rows=12
     )
-    assert report.snapshot_id == import_patients(tmp_path / "b", others).snapshot_id
+    _, manifest = read_manifest(tmp_path / "a" / report.snapshot_id)
+    expected_id = import_patients(tmp_path / "b", others).snapshot_id
+    assert replace(manifest, source_row_counts={}) == read_manifest(tmp_path / "b" / expected_id)[1]
+    assert report.source_row_counts == {"people": 4, "stays": 8}
     assert (report.row_count, report.table_row_counts) == (9, {"people": 3, "stays": 6})
     assert "3 rows were left out, which belong to 1 of the 2 excluded patients" in report.notes
 

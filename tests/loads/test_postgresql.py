@@ -1,24 +1,27 @@
 """An import from a real PostgreSQL server gives the snapshot of the same rows in a file."""
 
 import socket
-import subprocess
-import sys
 import traceback
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
-from adbc_driver_postgresql import dbapi
 
 from riverbend.importing import postgresql
 from riverbend.importing.importer import import_files
 from riverbend.importing.mapping import Mapping
 from riverbend.importing.postgresql import DatabaseSource
 from riverbend.system.errors import InvalidRequestError, RiverbendError
+from tests.cli.conftest import CommandLine
 from tests.data.exports import create_value_schema, import_export
 from tests.deploy.waiting import wait_until
-from tests.loads.clinic import SCHEMA_PATH, load_clinic_schema
-from tests.loads.postgresql_server import ENCODED_PASSWORD, execute_sql, fetch_value, run_server
+from tests.loads.clinic import load_clinic_schema
+from tests.loads.postgresql_server import (
+    ENCODED_PASSWORD,
+    PASSWORD,
+    execute_sql,
+    fetch_value,
+    run_server,
+)
 
 DATE = '"date", min = 2020-01-01, max = 2030-01-01, nullable = true'
 DECIMAL = '"decimal(18,3)", min = 0, max = 999_999_999_999_999, nullable = true'
@@ -215,44 +218,40 @@ def test_errors_have_no_password(url, tmp_path, password, suffix, expected_messa
     assert "s3cret" not in "".join(traceback.format_exception(error.value)) + repr(source)
 
 
-def test_command_publishes_only_from_a_working_source(url, clinic, tmp_path):
+def test_command_publishes_only_from_a_working_source(url, clinic, tmp_path, monkeypatch):
     create_clinic(url)
-    clinic.import_rows("--source", url, "--source-table", "drug=public.drug")
+    monkeypatch.setenv("PGPASSWORD", PASSWORD)
+    source = ("--source", url.replace(f":{ENCODED_PASSWORD}", ""))
+    clinic.import_rows(*source, "--source-table", "drug=public.drug")
     expected = clinic.execute_run()
     assert round(expected.rows[0]["n"]) == 1
     with socket.socket() as unused:
         unused.bind(("127.0.0.1", 0))
         unreachable_url = f"postgresql://loader:s3cret@127.0.0.1:{unused.getsockname()[1]}/db"
         for invalid_url in (unreachable_url, url.replace(ENCODED_PASSWORD, "s3cret")):
-            outcome = clinic.import_rows("--source", invalid_url, expected_exit_code=7)
+            monkeypatch.setenv("RIVERBEND_SOURCE", invalid_url)
+            outcome = clinic.import_rows(expected_exit_code=7)
             assert "cannot connect to the source" in outcome.stderr
             assert "s3cret" not in outcome.stderr + outcome.stdout
     assert clinic.execute_run().data_versions == expected.data_versions
     execute_sql(url, "DELETE FROM drug")
-    assert "--allow-shrink" in clinic.import_rows("--source", url, expected_exit_code=3).stderr
+    assert "--allow-shrink" in clinic.import_rows(*source, expected_exit_code=3).stderr
     assert clinic.execute_run().data_versions == expected.data_versions
     execute_sql(url, "INSERT INTO drug VALUES (1, 5, 3); INSERT INTO person VALUES (2, 50, '')")
     execute_sql(url, "INSERT INTO visit VALUES (2, 6, '2024-01-01', 'E11', 1)")
     (tmp_path / "opt-outs.txt").write_text("2\n")
     clinic.run_command("exclude-patients", tmp_path / "opt-outs.txt")
-    assert "2 rows were left out" in clinic.import_rows("--source", url).stderr
+    assert "2 rows were left out" in clinic.import_rows(*source).stderr
     assert clinic.count_visits() == 1
 
 
-@pytest.mark.parametrize("separator", [" ", "="])
-def test_the_process_list_has_no_password(url, separator):
-    create_clinic(url)
-    command = [sys.executable, "-m", "riverbend", "dataset", "import", "--dry-run"]
-    command += [*f"--source{separator}{url}".split(), "--schema", SCHEMA_PATH]
-    with dbapi.connect(url) as connection, connection.cursor() as cursor:
-        cursor.executescript("LOCK TABLE person")
-        with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
-            try:
-                wait_until(
-                    lambda: fetch_value(url, "SELECT count(*) FROM pg_locks WHERE NOT granted")
-                )
-                command_line = Path(f"/proc/{process.pid}/cmdline").read_bytes()
-            finally:
-                connection.rollback()
-            assert b"3 rows" in process.stdout.read()
-    assert b"--dry-run" in command_line and b"s3cret" not in command_line
+@pytest.mark.parametrize(
+    "source", ["loader:s3cret@127.0.0.1:{}/db", "loader@127.0.0.1:{}/db?password=s3cret"]
+)
+def test_a_password_in_an_argument_is_refused(capsys, source):
+    with socket.socket() as unused:
+        unused.bind(("127.0.0.1", 0))
+        url = f"postgresql://{source.format(unused.getsockname()[1])}"
+        cli = CommandLine(capsys)
+        message = cli.read_error(3, "dataset", "import", "--dry-run", "--source", url)
+    assert "PGPASSWORD or ~/.pgpass" in message and "s3cret" not in message

@@ -1,5 +1,6 @@
 """reuse_days lets released values outlast an import, on a state machine without a network."""
 
+import os
 from unittest import mock
 
 import pytest
@@ -8,8 +9,9 @@ from msgspec.structs import replace
 from riverbend.owner.state import commands
 from riverbend.owner.state.reuse import ReuseRule
 from riverbend.privacy.pacing import MILLISECONDS_PER_DAY, get_year_start
+from riverbend.protocol.exclusion_calls import compute_list_version
 from riverbend.system.errors import RiverbendError
-from tests.owner.state_harness import OwnerHarness
+from tests.owner.state_harness import DATASET, OPERATOR, OwnerHarness
 from tests.owner.test_exclusion_rollbacks import exclude_patient
 from tests.owner.test_reuse import EPSILON, deliver_run
 from tests.owner.unsigned_audit import check_audit
@@ -35,6 +37,17 @@ def plan_earlier_hold(owner, run_id, epsilon=EPSILON, **fields):
     plan = rule.reuse.plan_from_earlier_import(hold.terms, {}, b"", rule.get_day(hold.terms), 8)
     terms = replace(hold.terms, plan=plan)
     return plan and replace(hold, terms=terms, publication_id=plan.publication_id)
+
+
+def get_list_version(owner):
+    return compute_list_version(owner.state.exclusions.find_index(DATASET).part_ids)
+
+
+def publish_with_list(owner, snapshot_id, exclusion_version):
+    current = owner.state.governance.datasets[DATASET]
+    publication = current._replace(publication_id=os.urandom(8).hex(), snapshot_id=snapshot_id)
+    fields = (publication, 0, exclusion_version)
+    return owner.make_change(commands.PublishDataset, OPERATOR, None, *fields)
 
 
 def test_a_value_is_free_until_its_last_day():
@@ -84,9 +97,48 @@ def test_the_log_and_the_audit_refuse_any_other_use_of_a_replaced_import(event, 
 def test_a_value_of_an_import_after_the_exclusion_is_reused():
     owner, _ = create_owner(reuse_days=3)
     exclude_patient(owner, 1)
-    owner.publish_dataset("c")
+    publish_with_list(owner, "c", get_list_version(owner))
     deliver_run(owner, "later")
-    owner.publish_dataset("d")
+    publish_with_list(owner, "d", get_list_version(owner))
     assert plan_earlier_hold(owner.copy(), "run").terms.plan.reused_run_ids == ("later",)
     owner.decide(owner.request_id, "revoke")
     assert not plan_earlier_hold(owner, "run")
+
+
+def test_a_republication_does_not_undo_an_exclusion():
+    owner, _ = create_owner(reuse_days=3)
+    exclude_patient(owner, 1)
+    assert owner.publish_dataset("b") is None
+    deliver_run(owner, "republished")
+    assert publish_with_list(owner, "c", get_list_version(owner)) is None
+    assert not plan_earlier_hold(owner, "run")
+    check_audit(owner)
+
+
+def test_the_log_refuses_a_publication_that_an_exclusion_has_overtaken():
+    owner, _ = create_owner(reuse_days=3)
+    exclude_patient(owner, 1)
+    version = get_list_version(owner)
+    exclude_patient(owner, 2)
+    assert "not written with the current list" in str(publish_with_list(owner, "c", version))
+    assert owner.state.governance.datasets[DATASET].snapshot_id == "b"
+
+
+@pytest.mark.parametrize("day", [4, 100, 201])
+def test_a_leader_clock_that_is_ahead_does_not_extend_reuse_days(day):
+    owner = OwnerHarness()
+    owner.integrate(reuse_days=3)
+    start_day(owner, 1)
+    owner.clock += 200 * MILLISECONDS_PER_DAY
+    deliver_run(owner, "source")
+    owner.publish_dataset("b")
+    start_day(owner, 3)
+    hold = plan_earlier_hold(owner, "run")
+    assert hold
+    start_day(owner, day)
+    assert not plan_earlier_hold(owner, "run")
+    assert owner.apply_command(hold) == "not_ready"
+    with mock.patch.object(ReuseRule, "may_outlast_import", lambda *_: True):
+        assert owner.apply_command(hold) == "held"
+    with pytest.raises(RiverbendError, match="beyond the request's reuse_days"):
+        check_audit(owner)

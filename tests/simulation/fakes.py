@@ -155,7 +155,8 @@ class FakeSnapshotStore:
         return 0.0
 
     def get_manifest(self, snapshot_id):
-        return SimpleNamespace(schema=SCHEMA, tables=(), segments=())
+        fields = {"exclusion_version": "", "source_row_counts": {}}
+        return SimpleNamespace(schema=SCHEMA, tables=(), segments=(), **fields)
 
     async def install_snapshot(self, snapshot_id):
         return True

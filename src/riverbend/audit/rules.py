@@ -463,7 +463,7 @@ class LedgerRules:
             question,
             draw_digest,
             stored_draw,
-            day=record.recorded_at // pacing.MILLISECONDS_PER_DAY,
+            day=min(record.recorded_at // pacing.MILLISECONDS_PER_DAY, self._day),
         )
         source = None if record.is_recovered else self._debits.get(entry.options.reserved_run_id)
         debit.is_verdict_lost = bool(source and source.is_verdict_lost)

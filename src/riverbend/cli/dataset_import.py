@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any, Literal
 
 import click
 import msgspec
+from click.core import ParameterSource
 
 from riverbend import connect
 from riverbend.cli.command_group import Command
@@ -218,12 +219,13 @@ def import_dataset(
         report.notes.extend(schema_notes)
         # Files without any row need --allow-empty instead. A refusal precedes the upload, so that
         # it leaves no rows on the replicas.
-        allow_shrink = allow_shrink or not report.row_count
+        is_empty = not any(report.source_row_counts.values())
+        allow_shrink = allow_shrink or is_empty
         if client and _is_hospital_operator(client) and not allow_shrink:
             name = dataset or f"{client.group}/{schema.table}"
-            client.check_row_counts(name, report.table_row_counts, report.snapshot_id)
+            client.check_row_counts(name, report.source_row_counts, report.snapshot_id)
         if client and dataset and report.snapshot_id:
-            if not report.row_count and not allow_empty:
+            if is_empty and not allow_empty:
                 raise InvalidRequestError(
                     f"the files have no rows; pass --allow-empty to make {dataset} empty"
                 )
@@ -261,7 +263,7 @@ def import_dataset(
 
 
 def _select_source(paths: Sequence[Path], url: str | None, tables: Sequence[str]) -> "Source":
-    from riverbend.importing.postgresql import DatabaseSource
+    from riverbend.importing.postgresql import DatabaseSource, has_password
 
     # The message on a missing file would quote a URL's password.
     has_url_path = any(str(path).startswith(("postgres:/", "postgresql:/")) for path in paths)
@@ -270,6 +272,12 @@ def _select_source(paths: Sequence[Path], url: str | None, tables: Sequence[str]
             "pass either the PATH of each file, or --source URL or RIVERBEND_SOURCE"
         )
     if url is not None:
+        origin = click.get_current_context().get_parameter_source("source_url")
+        if origin is ParameterSource.COMMANDLINE and has_password(url):
+            raise InvalidRequestError(
+                "the URL of --source has a password, which other users can read in the process "
+                "list; put it in PGPASSWORD or ~/.pgpass instead"
+            )
         return DatabaseSource(url, parse_assignments(tables, "--source-table"))
     if tables:
         raise InvalidRequestError("--source-table needs --source URL")

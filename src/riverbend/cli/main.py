@@ -135,24 +135,8 @@ def _exit_on_signal(signal_number: int, _frame: object) -> None:
     sys.exit(128 + signal_number)
 
 
-def _hide_source_url() -> None:
-    """Execute this command again with --source in its environment, out of the process list."""
-    if sys.argv[1:3] != ["dataset", "import"] or sys.platform != "linux":
-        return
-    for index, argument in enumerate(arguments := list(sys.orig_argv)):
-        if argument.startswith("--source="):
-            url = arguments.pop(index).removeprefix("--source=")
-        elif argument == "--source" and arguments[index + 1 :]:
-            url = arguments.pop(index + 1)
-            del arguments[index]
-        else:
-            continue
-        os.execve(sys.executable, arguments, os.environ | {"RIVERBEND_SOURCE": url})
-
-
 def main() -> None:
     """Run the process's command line."""
-    _hide_source_url()
     disable_core_dumps()
     # Without a stderr, print would send notes to stdout.
     sys.stderr = sys.stderr or open(os.devnull, "w", errors="replace")  # noqa: SIM115

@@ -255,7 +255,7 @@ class OperatorClient(ExclusionClient):
     async def check_row_counts(
         self, dataset: str, table_row_counts: Mapping[str, int], snapshot_id: str | None = None
     ) -> None:
-        """Raise InvalidRequestError if a snapshot with table_row_counts would need allow_shrink."""
+        """Raise InvalidRequestError if an ImportReport's source_row_counts need allow_shrink."""
         publication = await self.call_hospital(GetPublication(dataset))
         if publication:
             if publication.snapshot_id is None:

@@ -25,7 +25,7 @@ from riverbend.importing.rows import TableReader, has_table_columns
 from riverbend.importing.sources import MAX_PROBLEM_COUNT
 from riverbend.model.schema import Schema
 from riverbend.protocol.exclusion_calls import ExclusionList
-from riverbend.storage.format import count_table_rows
+from riverbend.storage.format import count_source_rows, count_table_rows
 from riverbend.storage.shared_identifiers import describe_shared_identifiers
 from riverbend.storage.snapshot import read_manifest
 from riverbend.storage.writer import (
@@ -54,6 +54,8 @@ class ImportReport(msgspec.Struct, frozen=True):
     # What the operator may not expect, such as columns that were ignored.
     notes: list[str]
     table_row_counts: dict[str, int]
+    # With the excluded patients' rows.
+    source_row_counts: dict[str, int]
 
 
 def import_files(
@@ -92,7 +94,7 @@ def import_files(
     report_progress = on_progress or (lambda phase, completed, total: None)
     directory, read_byte_count = Path(output_directory), 0
 
-    exclusions = None
+    exclusions, source_row_counts = None, {}
     if exclusion_list and exclusion_list.tokens:
         exclusions = ExclusionFilter(exclusion_list, schema.privacy_unit)
 
@@ -104,6 +106,8 @@ def import_files(
     def read_rows(name: str, pool: ThreadPool) -> Generator[pa.RecordBatch]:
         yield from readers[name].read_rows(pool, add_read_bytes)
         unread_names.remove(name)
+        if exclusions:
+            source_row_counts[name] = readers[name].row_count
         if not unread_names and expected_rows is not None:
             _check_row_count(readers.values(), expected_rows)
 
@@ -143,6 +147,7 @@ def import_files(
                 threshold_secret=threshold_secret,
                 salt=token_hex(16) if threshold_secret else "",
                 exclusion_version=exclusion_list.version if exclusion_list else "",
+                source_row_counts=source_row_counts,
                 pools=pools,
             )
             _, manifest = read_manifest(directory / snapshot_id)
@@ -157,7 +162,7 @@ def import_files(
             notes.append(f"the input has no rows for {name}, so that table is empty")
     row_counts = count_table_rows(manifest)
     if exclusions:
-        read_row_count = sum(reader.row_count for reader in readers.values())
+        read_row_count = sum(source_row_counts.values())
         notes.append(exclusions.describe_matches(read_row_count - sum(row_counts.values())))
     return ImportReport(
         None if dry_run else snapshot_id,
@@ -166,6 +171,7 @@ def import_files(
         problems[:MAX_PROBLEM_COUNT],
         notes,
         row_counts,
+        count_source_rows(manifest),
     )
 
 

@@ -162,6 +162,13 @@ def _join_snapshot(
     return cursors
 
 
+def has_password(url: str) -> bool:
+    """Tell whether url has a password, as user information or as a parameter."""
+    match = _URL_PATTERN.fullmatch(url.strip())
+    parameters = urllib.parse.parse_qs(match["query"] or "") if match else {}
+    return bool(match and match["password"]) or any(key.endswith("password") for key in parameters)
+
+
 @contextlib.contextmanager
 def _open_cursor(url: str) -> Iterator["Cursor"]:
     """Yield a cursor, and replace the driver's errors with ones that have no password."""

@@ -19,7 +19,6 @@ from riverbend.node.service import Service
 from riverbend.owner.api import OwnerApi, check_own_dataset
 from riverbend.owner.compute import tasks
 from riverbend.owner.compute.supervisor import WorkerSupervisor
-from riverbend.owner.exclusion_api import check_exclusions
 from riverbend.owner.peers import Peers
 from riverbend.owner.snapshots import SnapshotStore
 from riverbend.owner.state import commands
@@ -29,7 +28,7 @@ from riverbend.protocol import owner_calls
 from riverbend.protocol.encoding import encode
 from riverbend.protocol.publication_ids import create_publication_id
 from riverbend.protocol.schema import load_default_schema
-from riverbend.storage.format import MANIFEST_NAME, count_table_rows
+from riverbend.storage.format import MANIFEST_NAME, count_source_rows
 from riverbend.system.configuration import Member
 from riverbend.system.errors import ConflictError, UnavailableError
 from riverbend.system.retries import retry_while_unavailable
@@ -248,17 +247,17 @@ class DatasetApi:
         quorum = await self._check_import_copies(call.snapshot_id)
         manifest = self._snapshots.get_manifest(call.snapshot_id)
         validate_schema(manifest.schema)
-        check_exclusions(self._state, call.dataset, call.snapshot_id, manifest)
         publication = Publication(
             caller.name,
             call.dataset,
             create_publication_id(call.data_date),
             manifest.schema,
             call.snapshot_id,
-            row_counts=pack_row_counts(count_table_rows(manifest).values()),
+            row_counts=pack_row_counts(count_source_rows(manifest).values()),
         )
         fields = (get_unix_milliseconds(), caller, call.nonce, publication, call.budget)
-        reply = await self._api.commit_change(commands.PublishDataset(*fields))
+        command = commands.PublishDataset(*fields, manifest.exclusion_version)
+        reply = await self._api.commit_change(command)
         if self._replica.get_file_quorum() != quorum:
             # The members' change may have counted copies before this commit. The replicas now fetch
             # the snapshot, so a repetition of the call succeeds.

@@ -1,4 +1,4 @@
-"""Serves the lists of excluded patients to the hospital's operators, and checks imports by them."""
+"""Serves the lists of excluded patients to the hospital's operators."""
 
 from dataclasses import dataclass
 
@@ -11,25 +11,10 @@ from riverbend.owner.snapshots import SnapshotStore
 from riverbend.owner.state import commands
 from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol import exclusion_calls as calls
-from riverbend.storage.format import Manifest
 from riverbend.system.errors import ConflictError
 from riverbend.transport.identity import Identity
 
 _RECEIPT_TIMEOUT_SECONDS = 3.0
-
-
-def check_exclusions(state: OwnerState, dataset: str, snapshot_id: str, manifest: Manifest) -> None:
-    """Refuse a new snapshot unless it was written with the dataset's current list."""
-    index, current = state.exclusions.find_index(dataset), state.governance.datasets.get(dataset)
-    if not index or (current and current.snapshot_id == snapshot_id):
-        return
-    if index.may_be_incomplete:
-        raise ConflictError(calls.describe_incomplete_list(dataset))
-    if manifest.exclusion_version != calls.compute_list_version(index.part_ids):
-        raise ConflictError(
-            f"this snapshot was not written with the current list of excluded patients of {dataset}"
-            "; import again (in Python, pass get_exclusion_list(dataset) to import_files)"
-        )
 
 
 @dataclass

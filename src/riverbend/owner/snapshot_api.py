@@ -16,7 +16,7 @@ from riverbend.owner.state.machine import OwnerState
 from riverbend.protocol import snapshot_calls
 from riverbend.protocol.publication_ids import parse_data_date
 from riverbend.protocol.snapshot_calls import Publication, SnapshotCopy
-from riverbend.storage.format import count_table_rows
+from riverbend.storage.format import count_source_rows
 from riverbend.system.errors import UnavailableError
 from riverbend.transport.identity import Identity
 
@@ -181,11 +181,11 @@ class SnapshotApi:
             if entry.snapshot_id == call.snapshot_id and entry.row_counts:
                 return entry.unpack_row_counts()
         if await self._snapshots.install_snapshot(call.snapshot_id):
-            return count_table_rows(self._snapshots.get_manifest(call.snapshot_id))
+            return count_source_rows(self._snapshots.get_manifest(call.snapshot_id))
         await self._peers.refresh_statuses()
         for peer in self._peers.list_peers():
             if peer.status and call.snapshot_id in peer.status.snapshot_ids:
                 _, manifest = await fetch_manifest(call.snapshot_id, peer.endpoint)
                 if manifest:
-                    return count_table_rows(manifest)
+                    return count_source_rows(manifest)
         return None

@@ -27,7 +27,7 @@ class GetPublication(Call[Publication | None], frozen=True):
 
 
 class GetRowCounts(Call[dict[str, int] | None], frozen=True):
-    """Read a snapshot's row count by table from its publication or a copy, or else None."""
+    """Read a snapshot's row counts before exclusions from its publication or a copy, or None."""
 
     snapshot_id: SnapshotId
 

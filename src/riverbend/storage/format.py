@@ -156,6 +156,8 @@ class Manifest(msgspec.Struct, frozen=True, omit_defaults=True):
     exclusion_version: str = ""
     # From the hospital's secret, so that every import has the same thresholds for heavy tiles.
     threshold_seed: str = ""
+    # By table, with the excluded patients' rows. Empty if the import applied no list.
+    source_row_counts: dict[str, int] = {}
 
 
 def count_table_rows(manifest: Manifest) -> dict[str, int]:
@@ -164,6 +166,11 @@ def count_table_rows(manifest: Manifest) -> dict[str, int]:
         table.schema.table: sum(segment.row_count for segment in table.segments)
         for table in manifest.tables or (manifest,)
     }
+
+
+def count_source_rows(manifest: Manifest) -> dict[str, int]:
+    """Return each table's row count before exclusions, which no listed patient changes."""
+    return count_table_rows(manifest) | manifest.source_row_counts
 
 
 def get_bit_width(value_count: int) -> int:

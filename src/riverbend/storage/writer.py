@@ -84,6 +84,7 @@ def write_snapshot(
     threshold_secret: bytes = b"",
     salt: str = "",
     exclusion_version: str = "",
+    source_row_counts: Mapping[str, int] | None = None,
     pools: WriterPools | None = None,
 ) -> str:
     """Write the rows of batches to output_directory/<snapshot_id>, and return snapshot_id.
@@ -93,7 +94,8 @@ def write_snapshot(
     In the columns checked_identifiers, spellings such as 7 and 007 are refused, since they may be
     one identifier. limits_own_texts applies check_own_texts. Without pools, the calling thread does
     all the work. threshold_secret keys the thresholds of thresholds.py, and so can change the id.
-    salt and exclusion_version are only stored in the manifest.
+    salt and exclusion_version are only stored in the manifest. So are source_row_counts, the
+    tables' row counts before exclusions, which are read once batches is exhausted.
 
     The snapshot's schema lacks belongs_to_patient where patients share an identifier's values.
     """
@@ -159,7 +161,13 @@ def write_snapshot(
             verified_schema = msgspec.structs.replace(verified_schema, declared_schema=declared)
         layout = dataclasses.replace(layout, schema=verified_schema)
         return publish_snapshot(
-            staging_directory, layout, segments, salt, key.derive_seed(), exclusion_version
+            staging_directory,
+            layout,
+            segments,
+            salt=salt,
+            threshold_seed=key.derive_seed(),
+            exclusion_version=exclusion_version,
+            source_row_counts=dict(source_row_counts or {}),
         )
 
 
@@ -190,18 +198,10 @@ def create_staging_directory(output_directory: Path) -> Iterator[Path]:
 
 
 def publish_snapshot(
-    staging_directory: Path,
-    layout: Layout,
-    segments: list[WrittenSegment],
-    salt: str = "",
-    threshold_seed: str = "",
-    exclusion_version: str = "",
+    staging_directory: Path, layout: Layout, segments: list[WrittenSegment], **fields: object
 ) -> str:
-    """Add the manifest, rename staging_directory to the snapshot's id, and return that id."""
-    manifest = build_manifest(layout, segments)
-    manifest = msgspec.structs.replace(
-        manifest, salt=salt, threshold_seed=threshold_seed, exclusion_version=exclusion_version
-    )
+    """Add the manifest with fields, rename staging_directory to the snapshot's id, return that."""
+    manifest = msgspec.structs.replace(build_manifest(layout, segments), **fields)
     content = msgspec.json.encode(manifest, order="deterministic")
     replace_file(staging_directory / MANIFEST_NAME, content)
     directory = staging_directory.with_name(hashlib.sha256(content).hexdigest())

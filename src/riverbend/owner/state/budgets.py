@@ -20,6 +20,8 @@ from riverbend.system.errors import ConflictError, InvalidRequestError, NotFound
 
 MAX_NAMED_CAP_COUNT = 200
 MAX_DOWNTIME_MILLISECONDS = pacing.MAX_DOWNTIME_DAY_COUNT * MILLISECONDS_PER_DAY
+# In Ledger.values, with a record's position: the day that the record has committed.
+_DAY_PREFIX = "day_at/"
 
 
 @functools.lru_cache(maxsize=16)
@@ -57,6 +59,8 @@ class Budgets:
     def __init__(self, store: Store, ledger: Ledger) -> None:
         self._store = store
         self._values = ledger.values
+        day_keys = (key for key in self._values if key.startswith(_DAY_PREFIX))
+        self._day_positions = sorted(int(key.removeprefix(_DAY_PREFIX)) for key in day_keys)
         # By dataset and year.
         self.statuses = store.open_table("budgets", BudgetStatus)
         # Charges by dataset, year, scope ("day", "request" or "researcher") and the key in it.
@@ -94,7 +98,7 @@ class Budgets:
             case entries.ClockEntry():
                 self._set_clock(entry.elapsed_until)
             case entries.DayEntry():
-                values["day"] = entry.day
+                self._set_day(entry.day, record.position)
                 self._advance_paces()
             case entries.PolicyEntry():
                 budget = self.find_budget(entry.dataset, entry.year)
@@ -143,8 +147,17 @@ class Budgets:
         values["counted_year"] = entry.year if is_counted else 0
         values["year_position"] = record.position
         values.pop("rewound_time", None)
-        values["day"] = max(self.day, self.elapsed_until // MILLISECONDS_PER_DAY)
+        self._set_day(max(self.day, self.elapsed_until // MILLISECONDS_PER_DAY), record.position)
         self._advance_paces()
+
+    def _set_day(self, day: int, position: int) -> None:
+        self._values["day"] = self._values[f"{_DAY_PREFIX}{position}"] = day
+        self._day_positions.append(position)
+
+    def get_day_at(self, position: int) -> int:
+        """Return the committed day at a ledger position, or 0 if none was recorded by then."""
+        index = bisect.bisect(self._day_positions, position)
+        return self._values[f"{_DAY_PREFIX}{self._day_positions[index - 1]}"] if index else 0
 
     def _compute_day_index(self) -> int:
         """The clocks of a rewind may be the wrong ones, so it delays only the next year."""

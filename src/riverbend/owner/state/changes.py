@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from riverbend.node.store import Store
 from riverbend.owner.state import commands
 from riverbend.owner.state.budgets import Budgets
+from riverbend.owner.state.exclusions import Exclusions
 from riverbend.owner.state.governance import Governance
 from riverbend.owner.state.ledger import Ledger
 from riverbend.owner.state.publications import encrypt_publication
@@ -54,6 +55,7 @@ class Changes:
     _ledger: Ledger
     _governance: Governance
     _budgets: Budgets
+    _exclusions: Exclusions
 
     def apply_record(self, record: entries.LedgerRecord) -> None:
         """Apply record, if it concerns calls."""
@@ -116,7 +118,11 @@ class Changes:
             if self.is_overtaken(command):
                 return 0
             entry = self._build_entry(command)
-        return self._ledger.append_entry(entries.ChangeEntry(command.nonce, entry))
+        position = self._ledger.append_entry(entries.ChangeEntry(command.nonce, entry))
+        if isinstance(command, commands.PublishDataset) and self._exclusions.find_conflict(command):
+            # The republished rows predate the list, so reuse_days must not apply to them.
+            self._ledger.append_entry(entries.ExclusionListEntry(command.publication.dataset))
+        return position
 
     def precedes_epoch(self, nonce: bytes) -> bool:
         """A lost history may have applied and shown such a change, or refused it."""
@@ -183,6 +189,13 @@ class Changes:
                 "import a dataset before you list its data owners"
             )
 
+    def _check_exclusions(self, command: commands.PublishDataset) -> None:
+        """Only the current snapshot may be published without the current exclusion list."""
+        current = self._governance.datasets.get(command.publication.dataset)
+        is_current = current and current.snapshot_id == command.publication.snapshot_id
+        if not is_current and (conflict := self._exclusions.find_conflict(command)):
+            raise ConflictError(conflict)
+
     def _build_entry(self, command: commands.Change) -> entries.Change:
         governance, budgets, caller = self._governance, self._budgets, command.caller
         match command:
@@ -190,6 +203,7 @@ class Changes:
                 self._check_listing(command)
                 return command.entry
             case commands.PublishDataset():
+                self._check_exclusions(command)
                 governance.add_first_policy(command.publication, command.budget)
                 return encrypt_publication(command.publication, governance.read_noise_secret())
             case commands.SetPolicy():

@@ -76,6 +76,8 @@ class PublishDataset(CallCommand, frozen=True):
 
     publication: Publication
     budget: Count
+    # That of the snapshot's manifest.
+    exclusion_version: str = ""
 
 
 class AbandonPublication(RecordedCommand, frozen=True):

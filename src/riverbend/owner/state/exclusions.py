@@ -11,7 +11,9 @@ from riverbend.protocol.exclusion_calls import (
     AddExclusionPart,
     ConfirmExclusions,
     ExclusionIndex,
+    compute_list_version,
     compute_part_id,
+    describe_incomplete_list,
 )
 from riverbend.protocol.ledger import ExclusionListEntry
 from riverbend.system.errors import ConflictError, InvalidRequestError
@@ -65,6 +67,20 @@ class Exclusions:
             query = "UPDATE exclusion_lists SET may_be_incomplete = FALSE WHERE dataset = ?"
             self._store.execute(query, (call.dataset,))
         self._ledger.append_entry(ExclusionListEntry(call.dataset))
+
+    def find_conflict(self, command: commands.PublishDataset) -> str | None:
+        """Return why the snapshot of command may have rows of excluded patients, if it may."""
+        dataset = command.publication.dataset
+        if not (index := self.find_index(dataset)):
+            return None
+        if index.may_be_incomplete:
+            return describe_incomplete_list(dataset)
+        if command.exclusion_version == compute_list_version(index.part_ids):
+            return None
+        return (
+            f"this snapshot was not written with the current list of excluded patients of {dataset}"
+            "; import again (in Python, pass get_exclusion_list(dataset) to import_files)"
+        )
 
     def distrust_lists(self) -> None:
         """Note that the log has lost committed entries."""

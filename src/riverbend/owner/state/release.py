@@ -87,7 +87,7 @@ class ReleaseRule:
 
     def __post_init__(self) -> None:
         self._get_squared_shares = functools.lru_cache(8192)(self._sum_squared_shares)
-        self.reuse = ReuseRule(self._governance, self._debits)
+        self.reuse = ReuseRule(self._governance, self._budgets, self._debits)
 
     def compute_charge(self, budget: BudgetStatus, run: RunTerms) -> charges.Charge:
         """Return what a debit of a run of an integrated request would take from budget now."""

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 
 from riverbend.engine.version import get_software_version
 from riverbend.model.statistic import EncodedParameters
+from riverbend.owner.state.budgets import Budgets
 from riverbend.owner.state.commands import ReusePlan, RunTerms
 from riverbend.owner.state.debits import Debit, Debits
 from riverbend.owner.state.governance import Governance
@@ -30,6 +31,7 @@ class ReuseRule:
     """A leader calls plan_run. The log calls is_plan_valid, when it applies the hold."""
 
     _governance: Governance
+    _budgets: Budgets
     _debits: Debits
 
     def compute_question(
@@ -111,7 +113,9 @@ class ReuseRule:
         )
 
     def _get_draw_day(self, draw: StoredDraw) -> int:
-        return self._debits.read_debit(draw.position).held_at // MILLISECONDS_PER_DAY
+        """The committed day bounds the timestamp of a leader whose clock was ahead."""
+        leader_day = self._debits.read_debit(draw.position).held_at // MILLISECONDS_PER_DAY
+        return min(leader_day, self._budgets.get_day_at(draw.position))
 
     def plan_larger_takeover(
         self, run: RunTerms, question: bytes, year: int, is_paced: bool
