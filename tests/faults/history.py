@@ -137,6 +137,7 @@ class RequestSubmission(RequestOperation, kw_only=True):
     max_runs: int
     is_shared: bool = False
     is_paced: bool = False
+    reuse_days: int = 0
 
 
 class RequestRead(RequestOperation, kw_only=True):

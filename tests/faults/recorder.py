@@ -208,6 +208,7 @@ class Recorder:
             max_runs=source["max_runs"],
             is_shared=source.get("shared", False),
             is_paced=source.get("paced", False),
+            reuse_days=source.get("reuse_days", 0),
         )
 
         def convert(request):

@@ -589,6 +589,18 @@ def list_events(history):
     return [event for event in events if event] + additions
 
 
+@pytest.mark.parametrize("reuse_days", [0, 3])
+def test_reuse_days_is_consent_to_reuse(reuse_days):
+    history = build_history()
+    history.ledger.entries[3].reused_run_ids = ("earlier",)
+    events = list_events(history)
+    for event in events:
+        if isinstance(event, model.RequestSubmission):
+            event.reuse_days = reuse_days
+    rules = {violation.rule for violation in Report(events, deadline_slack_seconds=1).violations}
+    assert ("only_consenting_runs_reuse" in rules) == (not reuse_days)
+
+
 def test_a_valid_history_has_no_violation_after_storage(tmp_path):
     writer = model.HistoryWriter(tmp_path / "history.jsonl")
     for event in list_events(build_history()):

@@ -32,4 +32,5 @@ def directory(request, tmp_path):
 
 @pytest.fixture
 def expected(directory):
-    return json.loads((directory / "expected.json").read_text())
+    defaults = {"charged_run_count": 1, "run_count": 1}
+    return defaults | json.loads((directory / "expected.json").read_text())

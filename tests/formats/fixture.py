@@ -20,6 +20,7 @@ from riverbend.deploy.authority import CertificateAuthority, write_certificate
 from riverbend.deploy.backup import create_backup
 from riverbend.deploy.local.cluster import LocalCluster
 from riverbend.deploy.provisioning import ClusterSettings
+from riverbend.protocol.snapshot_calls import GetPublication
 from riverbend.protocol.version import SOFTWARE_VERSION
 from riverbend.transport.identity import load_certificate
 from tests.deploy.waiting import wait_until
@@ -43,6 +44,9 @@ REQUEST = {
     "sql": "SELECT sex, COUNT(*) AS visit_count FROM visits WHERE age >= $min_age GROUP BY sex",
     "parameters": {"min_age": {"type": "int", "min": 0, "max": 110}},
 }
+REUSING_REQUEST = REQUEST | {"title": "Visits by sex, reused after an import", "reuse_days": 366}
+COMMENT = "Why does this need 366 days?"
+DATA_DATE = datetime.date(2024, 3, 1)
 
 
 def provision_cluster(directory):
@@ -78,6 +82,27 @@ def run_study(cluster):
     return {"request_id": request.id, "run_id": result.run.id, "rows": result.rows, "year": year}
 
 
+def record_reuse(cluster):
+    """Record a comment, a data date, and a run that reuses the values of a replaced import."""
+    with cluster.connect("rika") as rika, cluster.connect(DATA_OWNER) as data_owner:
+        request = rika.submit_request(REUSING_REQUEST)
+        data_owner.add_comment(request.id, COMMENT)
+        data_owner.approve_request(request.id)
+        rika.wait_for_result(rika.submit_run(request.id, PARAMETERS).id)
+        wait_until(lambda: not data_owner.get_budget(DATASET).held)
+        with cluster.connect("hospital-01-operator") as operator:
+            call = operator.asynchronous.call_hospital(GetPublication(DATASET))
+            snapshot_id = operator.run_coroutine(call).snapshot_id
+            operator.publish_dataset(DATASET, snapshot_id, data_through=DATA_DATE)
+        result = rika.wait_for_result(rika.submit_run(request.id, PARAMETERS).id)
+        assert result.charges == {"hospital-01": 0}
+        wait_until(lambda: all(item.state == "settled" for item in data_owner.list_debits(DATASET)))
+        export_ledger(data_owner, cluster.directory / "reuse-ledger.jsonl")
+    # The number of charged runs, and of all runs, in the archive.
+    counts = {"charged_run_count": 2, "run_count": 3}
+    return {"reusing_request_id": request.id, "reusing_run_id": result.run.id, **counts}
+
+
 def write_archive(archive_path):
     def select_member(member):
         if Path(member.name).name in ("node.log", "node.pid"):
@@ -89,7 +114,7 @@ def write_archive(archive_path):
     with tempfile.TemporaryDirectory() as directory:
         cluster = provision_cluster(Path(directory))
         with cluster.run():
-            expected = run_study(cluster)
+            expected = run_study(cluster) | record_reuse(cluster)
             create_backup(cluster.load_node_config(BACKUP_NODE), cluster.directory / "backup.tar")
             # A replica that is stopped writes a checkpoint. The killed ones must replay their log.
             cluster.stop("hub-1", "hospital-01-1")

@@ -40,6 +40,6 @@ def test_power_losses_during_the_first_starts_lose_nothing(directory, expected):
         assert list(directory.glob("data/*/consensus/damaged")) == []
         assert rika.wait_for_result(expected["run_id"]).rows == expected["rows"]
         spent = owner.get_budget(fixture.DATASET, expected["year"]).spent
-        assert spent == Decimal(fixture.REQUEST["epsilon"])
+        assert spent == Decimal(fixture.REQUEST["epsilon"]) * expected["charged_run_count"]
         run = rika.submit_run(renew_request(cluster, expected["request_id"]), fixture.PARAMETERS)
         assert rika.wait_for_result(run.id).rows == expected["rows"]

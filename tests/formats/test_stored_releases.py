@@ -61,6 +61,15 @@ def test_stored_exports_verify(directory, expected):
     assert (report.integration_count, report.release_count) == (1, 1)
 
 
+def check_stored_reuse(researcher, expected):
+    request = researcher.get_request(expected["reusing_request_id"])
+    assert request.document.draft.reuse_days == fixture.REUSING_REQUEST["reuse_days"]
+    assert [comment.text for comment in researcher.list_comments(request.id)] == [fixture.COMMENT]
+    result = researcher.wait_for_result(expected["reusing_run_id"])
+    assert (result.rows, result.charges) == (expected["rows"], {"hospital-01": 0})
+    assert result.data_versions["hospital-01"].data_date is None
+
+
 def test_a_cluster_reads_its_stored_state_and_runs_on_it(directory, expected):
     cluster = LocalCluster(directory)
     restore_backup(cluster.load_node_config(fixture.BACKUP_NODE), directory / "backup.tar")
@@ -73,9 +82,11 @@ def test_a_cluster_reads_its_stored_state_and_runs_on_it(directory, expected):
         assert rika.submit_request(fixture.REQUEST | {"revision": 1}).state == "pending"
         stored_result = rika.wait_for_result(expected["run_id"])
         assert stored_result.rows == expected["rows"]
-        assert data_owner.get_budget(DATASET, expected["year"]).spent == epsilon
-        (debit,) = data_owner.list_debits(DATASET)
-        assert (debit.run_id, debit.state) == (expected["run_id"], "settled")
+        spent = data_owner.get_budget(DATASET, expected["year"]).spent
+        assert spent == epsilon * expected["charged_run_count"]
+        debits = data_owner.list_debits(DATASET)
+        assert [debit.state for debit in debits] == ["settled"] * expected["run_count"]
+        (debit,) = (debit for debit in debits if debit.run_id == expected["run_id"])
         assert list(debit.partial) == stored_result.partials["hospital-01"]
 
         statistic = request.document.draft.statistic
@@ -86,7 +97,7 @@ def test_a_cluster_reads_its_stored_state_and_runs_on_it(directory, expected):
             assert notice in stored_result.to_pandas().to_csv()
             declined = rika.wait_for_result(rika.submit_run(request.id, fixture.PARAMETERS).id)
             assert declined.excluded == {"hospital-01": "needs_revision"}
-            assert data_owner.list_debits(DATASET) == [debit]
+            assert data_owner.list_debits(DATASET) == debits
             request = data_owner.approve_request(rika.resubmit_request(request.id).id)
             with cluster.connect("hospital-01-operator") as operator:
                 assert operator.confirm_dataset(DATASET)
@@ -95,7 +106,11 @@ def test_a_cluster_reads_its_stored_state_and_runs_on_it(directory, expected):
         result = rika.wait_for_result(rika.submit_run(request.id, fixture.PARAMETERS).id)
         assert (result.state, result.rows) == ("complete", expected["rows"])
         assert sum(row["visit_count"] for row in result.rows) == fixture.ROW_COUNT
+        if "reusing_request_id" in expected:
+            check_stored_reuse(rika, expected)
+            assert result.data_versions["hospital-01"].data_date == fixture.DATA_DATE
+            verify_export(directory / "reuse-ledger.jsonl", directory / "authority" / "ca.pem")
         wait_until(lambda: not data_owner.get_budget(DATASET).held)
         export_ledger(data_owner, directory / "continued.jsonl")
     report = verify_export(directory / "continued.jsonl", directory / "authority" / "ca.pem")
-    assert (report.release_count, report.recovered_count) == (2, 0)
+    assert (report.release_count, report.recovered_count) == (expected["run_count"] + 1, 0)

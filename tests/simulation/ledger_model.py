@@ -18,6 +18,7 @@ from tests.simulation.pace_model import PaceModel
 
 SPENT_STATES = ("held", "settled")
 _UNREFUNDED_STATES = (*SPENT_STATES, "reserved")
+_REPLACED_IMPORT_MESSAGE = "a value is reused after an import"
 _PREVIOUS_STATES = {
     "settled": ("held", "reserved"),
     "reserved": ("held", "settled"),
@@ -31,6 +32,8 @@ class Debit:
     record_hash: bytes
     # The largest escrow window of any policy since the debit.
     max_window: int
+    # The committed day at the debit.
+    day: int
     state: str = "held"
 
 
@@ -98,6 +101,7 @@ class LedgerModel:
         # The run ids whose charge a later debit has taken over.
         self.transferred_ids = set()
         self.pace, self._publication_id = PaceModel(), None
+        self._publication_ids_since_exclusion = set()
 
     def find_policy(self, year=None):
         year = year or self.year
@@ -208,7 +212,9 @@ class LedgerModel:
             case ledger.DebitEntry():
                 assert entry.run_id not in self.debits, "a run has two debits"
                 window = _get_window(self.find_policy(entry.year))
-                self.debits[entry.run_id] = Debit(entry, self.record_hash, window)
+                self.debits[entry.run_id] = Debit(
+                    entry, self.record_hash, window, self.pace.get_unix_day()
+                )
             case ledger.CommitmentEntry():
                 debit = self.debits[entry.run_id]
                 assert not debit.entry.commitment, "a debit has two commitments"
@@ -229,6 +235,9 @@ class LedgerModel:
                     assert not is_takeover, "a value that may have left is refunded"
             case ledger.PublicationEntry():
                 self._publication_id = entry.publication_id
+                self._publication_ids_since_exclusion.add(entry.publication_id)
+            case ledger.ExclusionListEntry():
+                self._publication_ids_since_exclusion.clear()
             case ledger.DecisionEntry():
                 decision = decode(entry.decision.payload, DecisionDocument)
                 self._apply_decision(decision.request_id, decision.kind == "approve")
@@ -312,8 +321,9 @@ class LedgerModel:
             assert self.debits[run_id].state == expected, f"a source debit is not {expected}"
             assert run_id not in self.transferred_ids, "a source debit has been taken over"
             assert source.request_id not in self.blocked_ids, "a revoked value is reused"
-            publication_ids = {source.publication_id, entry.publication_id, self._publication_id}
-            assert len(publication_ids) == 1, "a value is reused after an import"
+            assert source.publication_id == entry.publication_id, _REPLACED_IMPORT_MESSAGE
+            if entry.publication_id != self._publication_id:
+                self._check_reuse_days(entry, self.debits[run_id], request.draft.reuse_days)
             draft = self._integrated_requests[source.request_id].draft
             question = (request.draft.statistic, entry.parameters)
             assert (draft.statistic, source.parameters) == question, "another question is reused"
@@ -326,6 +336,13 @@ class LedgerModel:
         squares = [epsilon**2 for epsilon in epsilons if epsilon]
         assert request.release.is_gaussian or len(squares) == 1, "Laplace draws are combined"
         assert sum(squares) >= options.run_epsilon**2, "a partial is less precise than its run"
+
+    def _check_reuse_days(self, entry, source, reuse_days):
+        is_free = not (entry.epsilon or entry.options.reserved_run_id)
+        assert reuse_days and is_free, _REPLACED_IMPORT_MESSAGE
+        assert self.pace.get_unix_day() - source.day < reuse_days, "a value outlasts reuse_days"
+        is_allowed = entry.publication_id in self._publication_ids_since_exclusion
+        assert is_allowed, "a value is reused after an exclusion"
 
     def _check_pace(self, entry):
         share, policy = self.pace.share, self.find_policy()

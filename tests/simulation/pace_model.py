@@ -46,6 +46,9 @@ class PaceModel:
             self._uptime = max(self._uptime, self._year_start)
             self._date = max(self._date, self._uptime)
 
+    def get_unix_day(self):
+        return (self._date - _EPOCH).days
+
     def start_year(self, policy):
         fraction = Fraction(policy.paced_share or 0, 10**9)
         self.share = _Share(fraction, floor(fraction * policy.budget))

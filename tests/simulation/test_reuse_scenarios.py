@@ -6,6 +6,7 @@ import datetime
 import pytest
 from msgspec.structs import replace
 
+from riverbend.model.request_file import ReuseTerms
 from riverbend.owner.leader.runs import RunServer
 from riverbend.privacy.pacing import compute_balance
 from riverbend.protocol.hub_calls import ListDatasets
@@ -139,3 +140,19 @@ def test_a_burst_of_free_runs_is_admitted_at_once(scenario, escrow_allowance):
     run_ids = [submit_run(scenario, deadline_seconds=3) for _ in range(40)]
     scenario.simulation.run_for(0.3)
     require_outcome(sum(run_id in scenario.checker.hub.answers for run_id in run_ids), len(run_ids))
+
+
+def test_reuse_days_outlasts_an_import_and_a_restore(scenario):
+    workload = scenario.workload
+    fields = compile_code("gaussian") | {"shared": ReuseTerms(True, 3)}
+    request_id = scenario.run_task(workload.submit_request((DATASET,), 100, **fields))
+    scenario.run_task(workload.decide_request(request_id, DATASET, "approve"))
+    assert scenario.wait_for_answer(source_id := submit_run(scenario)) == "delivered"
+    assert scenario.import_rows(None)
+    backup = scenario.deployment.create_backup(OWNER)
+    for _ in range(2):
+        run_id = submit_run(scenario)
+        assert scenario.wait_for_answer(run_id) == "delivered"
+        entry = get_entry(scenario, run_id)
+        assert (entry.charge, entry.options.reused_run_ids) == (0, (source_id,))
+        scenario.deployment.restore_backup(OWNER, backup)

@@ -94,7 +94,8 @@ def import_files(
     report_progress = on_progress or (lambda phase, completed, total: None)
     directory, read_byte_count = Path(output_directory), 0
 
-    exclusions, source_row_counts = None, {}
+    exclusions = None
+    source_row_counts: dict[str, int] = {}
     if exclusion_list and exclusion_list.tokens:
         exclusions = ExclusionFilter(exclusion_list, schema.privacy_unit)
 

@@ -10,8 +10,8 @@ def check_reusing_debits(index):
         for hold in log.holds.values():
             if (hold.reused_run_ids or hold.reserved_run_id) and hold.run_id in index.runs:
                 reuse = index.runs[hold.run_id].submission.reuse
-                is_shared = index.requests[hold.request_id].submission.is_shared
-                if not (is_shared if reuse is None else reuse):
+                request = index.requests[hold.request_id].submission
+                if not (request.is_shared or request.reuse_days if reuse is None else reuse):
                     yield Violation("only_consenting_runs_reuse", log.dataset, hold)
 
 
