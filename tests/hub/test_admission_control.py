@@ -303,3 +303,13 @@ def test_no_run_is_refused_for_an_owner_that_is_starved_only_while_they_arrive()
     hub.advance_time(10, 50, speed=0.1)
     hub.advance_time(20)
     assert not hub.refusal_waits
+
+
+def test_slower_reports_cause_no_refusal_at_an_owner_with_a_wide_escrow_window():
+    hub = Hub(run_seconds=0.04, reported_seconds=0.001)
+    hub._state.escrow_windows["a"] = 50
+    hub.add_runs(230)
+    hub.advance_time(3.5, 25)
+    hub._state.owner_loads["a"] = OwnerLoad(report_milliseconds=350)
+    hub.advance_time(1, 25)
+    assert not hub.refusal_waits
