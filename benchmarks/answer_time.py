@@ -4,7 +4,8 @@ An AUC is the share of pairs of waits in which the hospital with the patient was
 that the waits reveal nothing, and 0 or 1 that one wait suffices. Each trial has its own statistic.
 
 The same trials first run on a control cluster, whose hospitals reply when their scans end. An
-observation that cannot find the patient there is inconclusive.
+observation that cannot find the patient there is inconclusive. Two hospitals of one cluster can
+have a fixed offset of tens of milliseconds, so a difference counts only if new clusters repeat it.
 """
 
 import argparse
@@ -156,14 +157,14 @@ def _compare_in_new_cluster(paths: list[str], queries: list[str]) -> dict[str, _
 
 
 def _report_verdicts(controls: dict[str, _Comparison], results: dict[str, _Comparison]) -> bool:
-    """Print each observation, and tell whether one is conclusive and none finds the patient."""
+    """Print each observation, and tell whether one is conclusive and none differs."""
     verdicts = set()
     for name, result in results.items():
         verdict = "hidden" if controls[name].is_distinct() else "inconclusive"
-        verdicts.add(verdict := "FOUND" if result.is_distinct() else verdict)
+        verdicts.add(verdict := "DIFFERENT" if result.is_distinct() else verdict)
         print(f"{name}: {verdict}; {result.describe_waits()}")
         print(f"  control: {controls[name].describe_waits()}")
-    return "hidden" in verdicts and "FOUND" not in verdicts
+    return "hidden" in verdicts and "DIFFERENT" not in verdicts
 
 
 def main() -> None:
@@ -175,7 +176,7 @@ def main() -> None:
         "--patients",
         type=parse_count,
         default=1,
-        help="add a group; with --linear, the control cannot find a single patient",
+        help="add a group; on a busy machine, the control needs about 20",
     )
     parser.add_argument("--function", choices=("avg", "median"), default="avg")
     parser.add_argument("--trials", type=parse_count, default=20)

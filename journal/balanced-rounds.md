@@ -77,6 +77,18 @@ Two leaks that 0.5's tests had planted went undetected when they were planted ag
 There are now padded cases for both accounts, and a tenth strategy in which every worker reads her segment. Each attack is also judged by the sum of her squared shifts over all overruns, which may not exceed the charges and has no sampling error.
 That ratio was at most 0.86 for the two strongest strategies. It was 3.5 and 14 for a sensitivity that is four times too low, and 6.6 for a patient who changes every segment.
 
+`benchmarks.answer_time` now first runs on a control cluster without padding, and after a warm-up. These figures are from a machine with a load of 40 to 100.
+
+| Added | Control: ms without, with; AUC | Padded |
+|---|---|---|
+| One patient, a mean over pairs, before the warm-up was added | 589, 666; 0.63 | 8,589, 8,597; 0.60 |
+| 20 such patients | 186, 392; **0.90** | 8,539, 8,597; **0.99** |
+| 60 patients of 16,000 rows, a median | 92, 126; 0.89 | 212, 431; 0.97 |
+
+The bound covers neither group, and the last probably overruns its margin. **The 58 ms of the second row are not fully explained.** In five further clusters, the gates released every such round at the same padded time, for scans of 3 ms and of 0.3 s.
+In that cluster and two of those, the hospital with the patients was 20 to 60 ms later, nearly every time. In two others, with times inside the node, waits differed by up to 21 ms in either direction, and all of that passed before the round started.
+So a fixed offset between two hospitals is the likely cause, and the benchmark needs many clusters, or imports that alternate on one hospital. Its deadline and its probe have not yet found a control.
+
 ## What stands in the way
 
 **Noise.** An unpadded round of k runs on W workers waits about 2,500 × p × √k / W, and a padded one 200 to 700 times its largest p. At p = 25 µs and 15 ms a scan, modelled scans take 28% of a round, and 35% in Tenfold.
