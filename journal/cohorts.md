@@ -57,6 +57,7 @@ An analysis's temporary tables became CTEs. 419 analyses have an aggregate and a
 | `MIN`, `MAX` and `COUNT(DISTINCT)` [by declared value](rare-values.md), ranks of all rows, and ratios whose sides differ by a subquery | 254 (61%) |
 
 **That misses the target of 80%.** 51 of the 254 results are empty or 0. Commit 01d45d39 reported 80.4%, but of only the 358 single statements, on data and vocabularies that were generated from each query's literals.
+These runs used the interpreter. A repetition after its removal gave each of the 419 analyses the same outcome, so the aim of 80% is missed by 82 analyses.
 Of the 355 analyses here that are one statement, 253 (71%) are equal.
 
 | The other 165 | Count |
@@ -74,11 +75,19 @@ The next gains are to copy a provider's or a care site's columns to the rows tha
 
 ## Long code lists
 
-The aim was that a cohort with 10,000 concepts takes at most twice the time of one with 10. It takes six times. These are CPU seconds for the example study's cohort on 100,000 rows, measured once on a busy machine.
+The aim was that a cohort with 10,000 concepts takes at most twice the time of one with 10. At first it took six times. These are CPU seconds for the example study's cohort on 100,000 rows, measured once on a busy machine.
 
 | Concepts | Plan | Review with names | Machine code | Scan |
 |--:|--:|--:|--:|--:|
 | 10 | 0.05 | 0.002 | 0.11 | 0.001 |
 | 10,000 | 0.60 | 0.16 | 0.27 | 0.001 |
 
-The time is spread over many passes, each of which visits every constant. One node for a whole list would remove it.
+The time was spread over many passes, each of which visited every constant. With one expression node for a whole list, it takes 1.4 times as long.
+These are median CPU seconds of five alternating runs of `study/table_one.toml` on 100,000 synthetic rows, in one process on a busy machine. The plan includes the client's checks, and the vocabulary named the added concepts.
+
+| Concepts | Plan | Review with names | Machine code | Scan | Total |
+|--:|--:|--:|--:|--:|--:|
+| 10 | 0.12 | 0.17 | 0.21 | 0.001 | 0.51 |
+| 10,000 | 0.16 | 0.21 | 0.33 | 0.003 | 0.70 |
+
+Each review here looked its names up anew. Without the review, the ratio is 1.5.
