@@ -52,6 +52,9 @@ Other sets fell from 22.3 to 7.3 ms (`holdout`), 13.7 to 6.2 (`examples`) and, o
 
 The rows with a limit apply the node's ranking to the measured times. Ranking by the measured gains instead would give 5.4, 17.6 and 12.4, so the guesses cost little. Choosing a layout takes a worker about 8 ms.
 
+An independent test found three more errors, which are fixed. Codes over 2^53 were compared as doubles, so a filter dropped matching rows of such a column.
+The spare memory was measured beside running derivations, whose real size then lowered it. And with several tables, blocks followed the largest one, which one row could change.
+
 ## At full size
 
 On separate machines, with `validation`, a partial's scan fell from 24 to 9.3 ms, and the largest hospital's from 0.40 to 0.15 ns per row. That includes the new heavy tiles, and is one start.

@@ -78,6 +78,7 @@ class CallGenerator:
         fetch = tasks.FetchSnapshots({"1" * 64: [member.address]})
         candidates.append(("peer", HOSPITAL, fetch))
         candidates.append(("peer", HOSPITAL, tasks.SelectArrays({})))
+        candidates.append(("peer", HOSPITAL, tasks.OfferLayouts([])))
         missing_types = set(calls.Call.__subclasses__()) - {type(item[2]) for item in candidates}
         # Only a node's own children can send those of hub.messages.
         missing_types = {item for item in missing_types if item.__module__ != messages.__name__}

@@ -220,6 +220,9 @@ def test_a_round_discards_a_derivation_before_its_padded_end(tmp_path, monkeypat
             node.offer_once({layout: 1})
             await acquire_twice(started)
             await asyncio.sleep(0.2)
+            spare_capacity = node.arrays.count_spare_capacity()
+            patch.setattr(node.arrays, "measure_available_bytes", lambda: 0)
+            assert node.arrays.count_spare_capacity() == spare_capacity
             node.loader.suspend_derivations()
             assert node.offer_once({layout: 1}) == ([], False)
             loads = node.request_chunks(layout)

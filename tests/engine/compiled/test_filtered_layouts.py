@@ -1,6 +1,8 @@
 """A filtered layout has few rows, and among them all that a run with any parameters needs."""
 
 import datetime
+from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -8,12 +10,20 @@ from msgspec.structs import replace
 
 from riverbend.engine.compiled.filters.choice import choose_layout
 from riverbend.engine.compiled.filters.row_tests import count_copies, create_set
+from riverbend.engine.compiled.indexes import Partition
+from riverbend.engine.compiled.morsels import Morsel, list_blocks
 from riverbend.model.relations import Scan, walk_relation
 from riverbend.query.compiler import compile_statistic
-from riverbend.storage.tiles.filtered_layouts import RowTest
-from riverbend.storage.tiles.tile_set import get_presence_name
+from riverbend.storage.tiles.filtered_layouts import FilteredLayout, RowTest
+from riverbend.storage.tiles.tile_set import (
+    LANE_COUNT,
+    SEEDS_NAME,
+    get_offsets_name,
+    get_presence_name,
+)
 from tests.engine.compiled.filter_generator import DOMAINS, compare_statistics
-from tests.engine.compiled.harness import assert_same_values
+from tests.engine.compiled.harness import assert_same_sql, assert_same_values
+from tests.query import generator
 from tests.query.generator import generate_rows, write_rows
 from tests.query.harness import make_statistic
 
@@ -99,3 +109,30 @@ def test_a_limit_on_stored_rows_counts_those_that_a_filter_drops(condition, snap
     limited_plan = replace(plan, aggregations=(replace(aggregation, **limits),))
     first, second = (assert_same_values(x, {}, snapshot, [{}])[0] for x in (limited_plan, plan))
     assert 0 < first < second
+
+
+def test_codes_that_a_double_cannot_tell_apart_are_filtered_exactly(tmp_path):
+    schema, limit = generator.UNLIMITED_SCHEMA, 10**18 - 1
+    columns = tuple(
+        replace(item, minimum=-limit, maximum=limit) if item.name == "age" else item
+        for item in schema.columns
+    )
+    with mock.patch.object(generator, "UNLIMITED_SCHEMA", replace(schema, columns=columns)):
+        snapshot = write_rows(ROWS, tmp_path)
+    for condition in (f"age = {ROWS[0]['age']}", "age BETWEEN 5 AND 90"):
+        assert_same_sql(snapshot, COUNT_SQL + condition)
+
+
+def test_one_row_that_changes_the_largest_table_adds_at_most_one_block():
+    def count_blocks(last_step):
+        # Only the first table has steps in the first partition.
+        offsets = {"a": [*range(0, 1001, 10), 1000], "b": [0] * 101 + [last_step]}
+        arrays = {get_offsets_name(name): np.array(x, "<u4") for name, x in offsets.items()}
+        tile_set = SimpleNamespace(
+            arrays=arrays | {SEEDS_NAME: np.zeros(101 * LANE_COUNT)},
+            locate_partition=lambda _: SimpleNamespace(light=range(100)),
+        )
+        partition = Partition(FilteredLayout((("a", ()), ("b", ())), ()), 0)
+        return len(list_blocks(tile_set, partition, Morsel(0, "light"), 50))
+
+    assert count_blocks(1000) == count_blocks(1001) == 10

@@ -26,14 +26,15 @@ def list_morsels(segment_count: int, part_index: int = 0, part_count: int = 1) -
 def list_blocks(
     tile_set: TileSet, partition: Partition, morsel: Morsel, step_count: int
 ) -> list[tuple[int, int]]:
-    """Return the morsel's tiles as ranges of about step_count steps of the largest table."""
+    """Return the morsel's tiles as ranges of about step_count steps for each table."""
     tiles: range = getattr(tile_set.locate_partition(partition.number), morsel.region)
     tables = [tile_set.arrays[get_offsets_name(name)] for name, _ in partition.layout.tables]
     tile_count = min(len(tile_set.arrays[SEEDS_NAME]) // LANE_COUNT, *(len(x) - 1 for x in tables))
     if not 0 <= tiles.start <= tiles.stop <= tile_count:
         raise SnapshotError("a partition has tiles that its arrays lack")
-    offsets = max(tables, key=lambda array: int(array[-1]))
+    # One row could decide which table is the largest, and so change all blocks.
+    offsets = np.array([array[: tile_count + 1] for array in tables], np.int64).sum(axis=0)
     first_step, end_step = int(offsets[tiles.start]), int(offsets[tiles.stop])
-    steps = np.arange(first_step, end_step, step_count, dtype=offsets.dtype)
+    steps = np.arange(first_step, end_step, step_count * len(tables))
     starts = offsets[tiles.start : tiles.stop].searchsorted(steps) + tiles.start
     return list(itertools.pairwise(sorted({tiles.start, *starts.tolist(), tiles.stop})))

@@ -43,7 +43,8 @@ def _test_rows(patients: SourcePatients, table: str, tests: Sequence[RowTest]) -
         if column.value_count < _MAX_TABLE_SIZE:
             results = np.repeat(results, np.diff(starts, append=column.value_count + 1))
         else:
-            codes = starts.searchsorted(codes, "right") - 1
+            # NumPy would compare int64 with uint64 as doubles. No code reaches 2**63.
+            codes = starts.searchsorted(codes.astype(np.int64), "right") - 1
         words &= results.take(codes)
     return words
 

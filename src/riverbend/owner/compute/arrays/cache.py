@@ -90,6 +90,7 @@ class ArrayCache:
         # The size of the loaded chunks, which is private.
         self.real_bytes = 0
         self._memory_bytes = read_memory_bytes()
+        self._available_bytes = self._memory_bytes
         worker_count = config.worker_count or choose_worker_count(self._memory_bytes, count_cores())
         default_bytes = choose_data_bytes(self._memory_bytes, worker_count)
         self._configured_bytes = config.data_memory_bytes or default_bytes
@@ -222,8 +223,12 @@ class ArrayCache:
             return 0, 0
         filtered_keys = self.list_filtered_keys()
         byte_count = max(byte_count, self.nominal_bytes - self._count_bytes(filtered_keys))
-        available_bytes = round_available_bytes(self._memory_bytes, self.measure_available_bytes())
-        max_bytes = min(self._max_bytes, choose_data_bytes(available_bytes, self._thread_count))
+        # The memory of a load or a derivation shows its real size and progress.
+        if self.filtered_loader.is_at_rest():
+            available_bytes = self.measure_available_bytes()
+            self._available_bytes = round_available_bytes(self._memory_bytes, available_bytes)
+        max_bytes = choose_data_bytes(self._available_bytes, self._thread_count)
+        max_bytes = min(self._max_bytes, max_bytes)
         return max_bytes - byte_count, self._max_count - chunk_count
 
     def _count_bytes(self, keys: Iterable[ChunkKey]) -> int:

@@ -88,9 +88,15 @@ class FilteredLoader:
         self.interrupt_derivations()
         self._is_suspended = False
 
+    def is_at_rest(self) -> bool:
+        """Tell whether no load runs, and no round or derivation has for IDLE_SECONDS."""
+        is_deriving = self._derivation and not self._derivation.done()
+        is_busy = is_deriving or self._is_suspended or self._cache.is_loading()
+        return not is_busy and time.monotonic() >= self._idle_time
+
     def select_layouts(self, call: tasks.OfferLayouts) -> tasks.LayoutStatus:
         """Answer OfferLayouts. The leader repeats the call until no chunk is missing."""
-        now, cache = time.monotonic(), self._cache
+        now, cache, was_at_rest = time.monotonic(), self._cache, self.is_at_rest()
         self._retry_times = {key: end for key, end in self._retry_times.items() if end > now}
         offers = {
             key: offer
@@ -102,8 +108,7 @@ class FilteredLoader:
         selected = self._fit_offers(list(offers.values()), loaded_keys)
         kept_keys = {key for offer in selected for key in self._list_keys(offer)}
         is_missing = not loaded_keys.issuperset(kept_keys)
-        is_idle = now >= self._idle_time and not (self._is_suspended or cache.is_loading())
-        if is_missing and is_idle and (not self._derivation or self._derivation.done()):
+        if is_missing and was_at_rest:
             batches = iter(self._list_batches(selected, loaded_keys))
             self._derivation = asyncio.create_task(self._derive_batches(batches, kept_keys))
         ready = [key for key, x in offers.items() if loaded_keys.issuperset(self._list_keys(x))]
@@ -165,6 +170,7 @@ class FilteredLoader:
                     self._cache.report_failure(tasks.get_snapshot_id(layout_keys[0][0]), error)
 
         await asyncio.gather(*(derive_in_turn() for _ in range(self._core_count)))
+        self._idle_time = time.monotonic() + IDLE_SECONDS
 
     async def _derive_batch(self, batch: _Batch, kept_keys: set[ChunkKey]) -> None:
         (cache_id, index, _), start_time = batch[0].key, time.monotonic()
