@@ -1,6 +1,6 @@
 # The fixed time of heavy tiles
 
-[The last part](#capacities-without-thresholds) has the present design, which replaced the thresholds of the first.
+[Capacities without thresholds](#capacities-without-thresholds) has the present design, which replaced the thresholds of the first.
 
 ## Problem
 
@@ -175,3 +175,41 @@ Their pools without the spin took 15 to 50% less time. Their light tiles took be
 Reading memory is over a third of a typical count, and gathers are over a third of a search's.
 
 Light tiles of 384 steps multiplied the count of pairs by nine. Sorted pairs now take a kernel with one lane for light tiles too, which scanned 500,000 rows in 0.7 s in place of 2.1.
+
+## A lower p
+
+With filtered layouts, the largest hospitals of a burst scanned for 13 to 23% of their workers' time and padded for 28 to 38%. The aim was a median p of 5 to 8 µs, and a 99th percentile of 40. **It is missed.**
+
+### Why the median stays
+
+The light tiles and the pool each give about 23 µs, so both would have to change. A light limit of 128 gives 9 µs. The pool's share falls only if a fixed **allowance** of steps hides the rows that patients have beyond about 4,096.
+
+**An allowance hides her instructions, but not her reads.** Her 16,384 rows are a median of 9 µs of main memory's bandwidth, which replace the spin, and 3 µs of evictions after it. Other workers and a slow core see those, and today p covers them.
+Without the spin, neighbouring pools differed by a median of 0.3 and up to 1.9 times today's p. So an allowance with a p below about 12 µs reopens two of the leaks above, unless empty steps read memory too.
+
+These figures are counted or estimated, and none of the designs was built.
+
+| Option | Reason |
+|---|---|
+| An allowance with secret thresholds | From three segments on, the pools' threshold can count each patient's first 4,096 rows and the allowance the rest, so the probabilities do not add. Smaller snapshots have no probability to spare, and keep today's p. At 150 million rows, the allowance takes 3.3 ms of each run and the light limit 5 ms, beside a scan of 22. Scans and padding would go from 23% and 28% of the time to 31% and 14%. A search would spin for up to 150 ms. |
+| Noise on the allowance, from unused evidence | There is none: 0.85 gives an epsilon of 4.36, and the stated 4.4 leaves 0.013. Noise for 365 imports within an evidence of 0.1 takes 5.8 ms of each run. |
+| One draw of the rounds' noise for each import, on whether the allowance holds | Only an overrun is charged, so it serves any size and any number of imports, for about 1.6 ms. It needs an account in the log, and has the same floor of 12 µs. It is the best of these. |
+| A declared share of large patients, beyond which an import fails | It refuses data that 0.5 accepted. |
+| A light limit for each plan, or a light kernel with a fixed time | The pool's share is as large, so p stays. |
+| Counts nearer to a real core | On a saturated machine, hostile heavy tiles take up to 0.93 of their count, and a median of 0.49. |
+
+### What was lowered
+
+One searched `EXISTS` with 202 µs set the sensitivity of most long rounds. If the range of matching dates includes or adjoins the row's own date, the two nearest distinct dates on each side decide it.
+Both sides are subsequences of the stored steps, so one scalar merge finds those for all lanes, without a gather. Its loop has at most as many iterations as both sides have steps. No step of the argument changes.
+
+| Counted p in µs, with AVX-512 | `imaging_before_operation` | Median of `validation` and `unseen` | Their mean |
+|---|--:|--:|--:|
+| Before | 202 | 24.9 | 49.7 |
+| The merge | 69 | | |
+| A compaction no longer emits its filter again, which was dead code but was counted | 54 | 24.0 | 45.6 |
+| A kernel that skips no step does not compact | 47 | 23.9 | 45.0 |
+
+On 3 million synthetic rows with a padded pool, four such statistics took 1.9 to 3.5 ms of CPU time, and 7.2 to 10.3 ms with a search. Each is the least of nine alternating scans.
+
+**A range that starts at the discharge date still needs a search,** with a p of 187 µs. Sorts and kept pairs keep 120 to 1,000 µs. A table by date, with one scatter and one gather for each step, would take an estimated third off such a search.
