@@ -217,6 +217,16 @@ def test_padding_ends_at_a_limit_whenever_it_starts(limit, uneven_snapshot, monk
 
 
 def test_a_batch_past_its_limit_leaves_the_pass_to_the_others(snapshot, monkeypatch):
+    def count_kernel_calls(runs, calls, *arguments):
+        block_count, _ = call_driver(runs, calls, *arguments)
+        call_counts.append(block_count * len(calls))
+        return block_count, [block_count] * len(calls)
+
+    # Each call of a kernel counts as 1 s of CPU time.
+    call_driver, call_counts = passes._call_driver, []
+    clock = mock.Mock(thread_time=lambda: sum(call_counts), monotonic=passes.time.monotonic)
+    monkeypatch.setattr(passes, "time", clock)
+    monkeypatch.setattr(passes, "_call_driver", count_kernel_calls)
     monkeypatch.setattr(passes, "BLOCK_STEP_COUNT", 20)
     statistic = compile_here(compile_sql("SELECT count(*) FROM visits"), {}, snapshot)
     meters = passes.ScanMeter(1e-9), passes.ScanMeter(), passes.ScanMeter(deadline=0)
@@ -225,7 +235,7 @@ def test_a_batch_past_its_limit_leaves_the_pass_to_the_others(snapshot, monkeypa
     stopped, complete, late = (batch.read_values()[0][0] for batch in batches)
     assert 0 == late < stopped < complete == statistic.execute({})[0]
     assert [meter.is_exhausted() for meter in meters] == [True, False, True]
-    assert 0 == meters[2].cpu_seconds < meters[0].cpu_seconds < meters[1].cpu_seconds
+    assert 0 == meters[2].cpu_seconds < meters[0].cpu_seconds == 1 < meters[1].cpu_seconds
 
 
 @pytest.mark.parametrize("segment_count", [0, 1, 3, 19])
