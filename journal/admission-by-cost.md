@@ -57,3 +57,17 @@ That was up to 83 of 500. Only windows of under 12 charges count now, and four s
 - Other researchers' later runs can overtake a dominant researcher's admitted ones, and make those late.
 - Tenfold still had 4.6% of its runs refused on 128 machines, after 2 to 3 s. The largest hospital answered about 120 runs a second while the burst arrived, and 450 afterward, so the hub expected 25 s
   of work that ended after 12 to 16 s. A larger share of the deadline would admit them, but would make runs late in a flood whose speed does not rise.
+
+## The rules in release 0.6
+
+The hub refuses a run with `OverloadedError` if one of its owners could not be expected to answer in time, so all owners shed the same runs. Owners report how long one run of each request holds
+their workers, from [public and noised values](../docs/scheduling.md). Where the escrow window holds under 12 such runs, their two reports count too. Each replica of the hub sums those costs over an owner's open runs, and measures how fast the owner finishes that work, which covers its cores, link and disks.
+
+| The work before the run is | Then |
+|---|---|
+| Under 2 s and 225 runs | It is admitted. |
+| Finished within 75% of its deadline, at the speed of the last 2 to 4 s | It is admitted. After 3 s of refusals the share is 30%, since a long queue adds no throughput. |
+| Of unknown speed: the backlog, or a commit of the hub that took 0.25 s, is under 3 s old | It is admitted behind up to 900 runs and a fifth of its deadline. Behind runs of 0.2 s or more each, their reported cost decides. Otherwise it waits for the speed. |
+
+Runs of 1 s or more count only for each other. Runs of 0.1 s or more are admitted a few per commit. A fourth open run of a request waits for that request's first cost. No run waits for over a tenth of its deadline. One researcher's backlog counts fully only for her own runs, and a
+[silent](../docs/hub.md#provisional-results) owner causes no refusal. `retry_after_seconds` is the time at which the owner has room for this run, after those refused before it.

@@ -67,3 +67,24 @@ In `benchmarks.hub_thread` the first path was within the noise of 100 µs. The o
 - A resumed run cannot be refused, since hospitals may have paid for it. After its hold has ended, it follows the later runs, and may be incomplete.
 - A charge stops counting at the deadline, although a paused hospital may have a debit that it has not reported.
 - An import between a free quote and its run makes that run cost its full price.
+
+## The rules in release 0.6
+
+### Ballots
+
+The hub counts every open run's charge against each dataset's last reported budget, until that hospital answers. A run that fits everywhere beside them is admitted at once.
+Any other run gets a *ballot* in the replicated state, which precedes its admission and counts as an open run for all later ones.
+
+| At one dataset, the run | Then |
+|---|---|
+| Fits beside all earlier runs and ballots, in any order of their debits | No vote is needed. |
+| Fits alone, but not beside them | It waits for their answers. |
+| Does not fit alone, may be cheaper by reuse, or meets a cap whose use the report omits | The hospital votes, with its reason to decline or with the exact charge and use of caps. |
+
+A vote needs no scan, debit or commit, and binds nobody: only the hospital's own rule protects its budget. [`min_contributors`](../docs/researchers.md#when-a-hospital-cannot-pay) decides the ballot.
+A refused run is never stored. A run that passes a silent hospital keeps its ballot there, and that hospital debits it only once it fits behind the earlier ones. So does a resumed run, where no hold counts it.
+
+A fit's unpaid rounds count as *holds*, as does an interrupted run. A hold ends after 15 s without a running round. Only the leader measures these times, and only while it could commit.
+
+If a result has over 16 kB, the client that submitted the run gets each partial once it is accepted, so that TCP has little left to transfer
+with the closure. It opens none of them before then.

@@ -86,3 +86,40 @@ The other 250 have a text function with too many inputs for a table. The interpr
 1. A smaller [fixed time for heavy tiles](compiled-patient-time.md#heavy-tiles).
 2. Passes that several statistics share, in the worker.
 3. A merge in place of the searches' gathers, and cheaper masks on AVX2.
+
+## The methods in release 0.6
+
+A worker gets all its scans of a round in one message. Runs that read the same tiles take turns on each block of 512 steps, so only the first reads it from main memory.
+Each scan has its own limits, CPU time and errors. A part consists of whole segments.
+
+| SQL | Method |
+|---|---|
+| A filter | A mask. After a test of codes, later loops skip the steps without a row. |
+| A comparison, list or prefix of texts | Ranges of codes, which binding finds by bisection |
+| Another text function | A lookup table, which DuckDB fills when a run first needs it |
+| A group or window | Registers, after a sorting network if the stored order does not suffice |
+| Any other frame, and a [searched join](../docs/engine.md#cost-classes) | A search for each row's range, and then prefix sums or a sparse table. `EXISTS` only finds the next row. |
+| `EXISTS` within one table, on a range of the `order_column` that includes or adjoins the row's own value | A merge of both sides in linear time, with a quarter of a search's p |
+| Pairs | A search for those that the bound keeps, or else every pair of steps |
+| A join with a code list | A lookup of each code's rows |
+| Totals | Masked additions for a few cells, and otherwise a queue of the kept rows |
+
+The IR has no text of the SQL and no parameter. Of the rows, it depends only on the power of 2 above each dictionary's size and on the width of codes. Every index is clamped.
+A child process compiles it within 6 s and 2 GiB when the statistic is planned. The node keeps the object code, under a checksum that is keyed by the IR, so a worker loads only the code of a plan that it has checked itself.
+
+The last steps rely on nothing that the SQL compiler has inferred. Every patient's rows and cells are bounded, every value is tested for NULL, and every code is clamped to the component's range.
+A kernel raises no error, since a failed run is not charged and would reveal the rows that caused it.
+
+python -m tests.engine.compiled.filter_generator 0 1000   # filtered layouts against DuckDB
+python -m tests.engine.compiled.campaign 0 5000   # compiled scans against DuckDB, under guard pages
+python -m benchmarks.compiled_scans DIRECTORY     # their CPU time and their p
+python -m benchmarks.compiled_patient_time DIRECTORY  # counted times against hostile tiles
+python -m benchmarks.binding_time DIRECTORY       # padded times of binding against measured ones
+python -m benchmarks.patient_time             # the p of DuckDB against measured times
+python -m benchmarks.dialect                  # CPU per row for each function and operator
+python -m benchmarks.engine                   # CPU time against DuckDB for each example
+python -m benchmarks.engine --requests DIRECTORY --seed 5 --variant 2
+```
+
+`benchmarks/engine_requests/` holds statistics that are harder than the examples: most apply windows,
+joins or groups to more than half of all rows. `benchmarks/holdout_omop/` has ten statistics for `--schema omop`.

@@ -43,3 +43,25 @@ scanning when the hub was interrupted is refunded after 10 s like any held run, 
 ## What the tests taught
 
 The random simulations at first made almost no early debits, since their hospitals measure the round trip before the faults lengthen it. Every odd seed now makes them.
+
+## The rules in release 0.6
+
+A hospital that is at least 8 ms from the hub debits a run when its scan starts, so that the receipt does not add a round trip. It does so if the
+run should take at most 0.25 s, reuses nothing and fits in the escrow window. The debit pins the run, the publication and the engine's version,
+which together fix the value. The hold after the scan checks revocation and those inputs again, and records the value's commitment.
+
+An early debit whose scan fails or is late is refunded. After a restore or a power loss it is reserved instead, since a lost history may have sent its value.
+For five minutes, a new or restarted leader scans the pinned rows even after an import. Later it declines the run as `failed`, and after a restore as `restored`,
+uncharged. No debit is computed again from a later import, since the outcome would show whether that had changed a patient.
+
+### Deadlines
+
+A deadline counts from the call of `submit_run`, but a wait for admission takes only a small share of it. Each hub replica
+times a run on its own monotonic clock, and any of them may propose its closure. So neither clock skew nor a failover closes
+a run early.
+
+### Batching
+
+An owner commits one log entry of verdicts and holds at a time. Entries with holds are a quarter of a report's duration apart, up to 10 ms, so a lone run is debited
+at once and batches grow with the load. Reports are pipelined, but only two deep while the hub takes over 0.15 s for one. The hub refuses a
+gap, and the owner repeats the refused reports in order. The [hub](../docs/hub.md#batches) and the [scheduler](../docs/scheduling.md) form their own batches.

@@ -52,3 +52,12 @@ stored (34.3 bytes). Data whose identifiers do not increase with the date needs 
 ## Related decisions
 
 - [Reading half the bytes](engine-narrow-columns.md)
+
+## The stored form in release 0.6
+
+A snapshot is a set of segments of about 8 million rows. A segment holds whole patients, the smallest first,
+each in the order of the schema's `order_column` and then of its tie columns. Every value is an unsigned code in the order of the
+values, with NULL last. The schema alone decides a column's [form](../docs/formats.md): 1 to 3 bit planes, an array of 8 to 64 bits, or a bitmap with the values that are not NULL.
+
+The dictionary of a text column without declared `values` depends on single patients. An import fills it up to 256 entries with texts that no row has,
+so that one more text cannot widen a small column's codes. A test that no code satisfies is not folded to a constant, and the range of a result comes from its type or from the SQL.

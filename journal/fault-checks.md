@@ -161,3 +161,14 @@ under this load, and a hub that loses more disks than the fault model allows.
 A power cut sometimes found an undo log without its link. The guess was a kill between the creation of the two, but their order
 was already safe. Two syncs of one file overlapped: the first deleted the log, and the second created another for its marker. That
 marker could also hide later unsynced writes from the power cut. A sync now keeps open the log that it covers.
+
+## What the runner checks in release 0.6
+
+After a power loss or the loss of a disk, the runner polls the affected groups. It records when all replicas of a group are active again, and when
+each hospital has synced with the hub. A run may be interrupted only between the loss of a majority of the hub's replicas and that recovery.
+A debit or decision may be missing only if no sync separates a restore of the hub from one of its hospital. Claims and reads that follow the next sync have no such excuse.
+Every budget read must show the `reserved` and `unresolved` amounts of one ledger position, and a partial that the hub has accepted or shown must not count as `reserved`.
+In a test that holds runs to their deadline, a separate process records when each closure arrives, since the recorder also decrypts every researcher's results.
+
+The recorder's clients keep no copies of results, so that they show what the hub has. In a soak that restores the hub they do keep
+them, and each result is read again from the hub alone at the end.

@@ -188,3 +188,57 @@ The form of a stored array and the order of patients now depend on other patient
 contribution, the sensitivity would be wrong, and `privacy/test_neighbours.py` has only 5,000 rows in one segment. So
 400,000 rows and its adversarial patient were also split by patient into five snapshots, whose forms differed. For the 65
 statistics of `examples/` and `benchmarks/engine_requests/`, the parts added up to exactly the whole.
+
+## The soaks' faults in release 0.6
+
+`--hospitals 8 --rows 2e5`, without a data directory, suits 8 cores. `--restores` also restores one whole hospital
+from backups in each burst, each at most once.
+
+| Bursts | What happens within 2.5 s of their start |
+|---|---|
+| Each | A random fault in up to a sixth of the hospitals, and in about 6 of 10 bursts in the hub |
+| Every 2nd | A hospital revokes one of the burst's statistics, which is then approved again as a new request |
+| Every 5th | The deadline is 3 s, and hospitals are out for 2 to 6 s, so holds are voided |
+| Every 7th | A hospital is paused, powered off or cut off for 26 to 36 s, around the deadline of 30 s |
+| Every 15th | The whole network loses power |
+
+Budgets are raised between bursts. The second largest hospital gets only four fifths of what a burst asks for, one
+has caps, and three have an escrow window that a burst fills. At the end, every owner must answer a burst
+without faults. Then a sample of each ledger's partials is compared with exact values, and each ledger is exported and
+verified.
+
+### Under Mixed
+
+`--mixed` has the faults of `--bursts` and the traffic of the benchmark's Mixed. Each burst also pauses workers of one hospital's
+leader, and every fifth erases or damages one hub node's blob store. `--requests` sets how many are integrated first.
+
+```
+.venv/bin/python -m tests.faults soak --mixed --hospitals 8 --rows 2e5 --requests 1000 --seconds 360
+```
+
+Budgets and allowances keep their defaults until the last burst, which has no faults. One burst of the benchmark would exhaust
+them, so epsilons start small and grow. The busiest dataset is asked for 1.5 budgets, the first within four fifths of the soak.
+
+### Blob stores
+
+This soak tears, truncates and erases the hub's blobs under load, kills its gateways, and fails its disks. It then restores the
+hub from one voter's backup, and compares every result. Its arguments are a new directory, a seed and the seconds.
+
+```
+.venv/bin/python -m tests.faults.blob_soak blob-soak 1 60
+```
+
+### Membership changes
+
+`tests/faults/test_membership_changes.py` replaces a running or dead machine of the hub and of a hospital under load. Machines fail at a random moment of
+each change, and the group then loses power and as many disks as it may. Last, the new replica's snapshot is damaged while it runs.
+
+### Changed nodes
+
+With `PYTHONPATH=$PWD/tests/faults/patches`, the nodes of any soak read these variables:
+
+| Variable | Effect |
+|---|---|
+| `FAULTS_BUG="charging a late owner"` | Injects a bug of `patches/sitecustomize.py`, to show that the soak can fail |
+| `FAULTS_CLOCK_OFFSET_SECONDS=600` | Shifts the wall clock. A test sets it for single nodes, through `clock_offsets`. |
+| `FAULTS_SMALL_LOGS=1` | Checkpoints and compacts every 32 KiB and archives every 10 runs, so that lagging replicas install snapshots. SQLite caches 10 pages, so that queries read and write files. |

@@ -46,3 +46,23 @@ directly, since web proxies commonly allow `CONNECT` only to port 443. So the va
 Polling the descriptor before each write needs no thread, but several processes share the pipe, and a file on a hung disk always
 polls as writable. `logging.handlers.QueueListener` has no bound in bytes, does not survive a fork, and waits forever at exit.
 So a small handler has its own queue and thread. It drops the oldest records, since the newest explain the present state.
+
+## The rules for connections in release 0.6
+
+Every link uses mutual TLS 1.3 under the consortium's offline CA. A certificate names a member, a role and a group. A
+hospital accepts only its own members, and the admin's status call. Documents are signed with Ed25519 by `cryptography`,
+and verified by libsodium (PyNaCl), which also refuses keys of small order.
+
+- **Dialing.** A caller dials two replicas at once, and calls the first that accepts. The other is a second source of the
+  revocation list: an owner keeps it as a standby, and a client completes that handshake only for a newer list. While the
+  hub's load allows, callers move to its leader, which saves a hop. A replica's gateways take the connections of nodes in turn.
+- **Failover.** Every call is idempotent. A caller pings a silent replica, and if the ping or the call stays unanswered,
+  repeats the call at another and takes the first answer. A hub replica that is busy but still commits sends progress
+  notices, so load causes no repetitions.
+- **Slow links.** An owner measures its round trip, its bandwidth and the hub's commit time. Its timeouts, hedges and download sizes
+  follow them, so a slow link or disk lowers throughput and excludes nobody while runs fit in their deadlines. Until it has measured its upload rate, it
+  assumes 64 kbit/s, and sends padding ahead of an envelope that would be late at that rate. In a backlog, a pull only announces
+  each run of over 2 KiB, and the owner downloads those by turns of their researchers.
+- **A cut-off leader.** When an owner's leader gets no answer from the hub, it asks its followers to try. If one succeeds, that one takes over.
+- **Overload.** Messages, buffers and open runs have [limits](../docs/python.md#limits). Past one, a call waits or is refused, and
+  admitted runs continue.

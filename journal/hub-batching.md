@@ -55,3 +55,34 @@ A local cluster now has two gateways per node. With one, a single process would 
 
 Writing runs only at checkpoints was not built: in Thousand most are open at a checkpoint, which would then stall the replica.
 Every replica applies every answer on one thread, and that thread is full on 8 machines. Only shards by run would remove this limit.
+
+## The rules of the run path in release 0.6
+
+### The life of a run
+
+1. The hub admits a signed run of an integrated request, and offers it to the run's hospitals. One pull of a hospital streams runs for up to 0.5 s.
+2. Each hospital answers with a partial or a reason to decline. Its first answer counts.
+3. The run closes with the last answer, or at its deadline without the hospitals that have not answered.
+4. The leader signs a **closure**, which lists the commitment of each partial and the reason for each exclusion. One signature covers a [batch of closures](../docs/formats.md#messages-documents-and-replicated-state).
+   The run is final, and its result is shown, once a second commit has stored that signature.
+
+The researcher's client keeps the closure with the result, and each contributor gets it with its next runs, or at once if the closure has an exclusion. A hospital polls for a
+closure instead if it may have missed one, if its link is narrow, or if the closure excludes its debit.
+`state/run.py` has the table of transitions, and `state/verdicts.py` has the rules of this path.
+
+### Batches
+
+A batch starts at once when none has for one period. The period is 1 ms times the ratio of busy to idle CPU time, of the
+machine or of the replica's thread. It is at most 0.15 ms per open run, a tenth of the oldest run's age, and 150 ms. A report
+waits that long at its gateway, or a fifth as long if its hospital holds or queues more debits than its escrow window lets it send.
+At the replica it always waits a fifth, and passes the admissions that exceed 512 uncommitted ones. Pulls get new runs once per period.
+The signature of closures shares the next batch's append. A batch of several inputs has at most 4 MiB.
+
+### The feed
+
+The replica sends each gateway the new and the ended runs of the owners that pull from it, their session changes, and the end of the runs that the
+gateway has submitted or read. The gateway builds inboxes and closures from those. New runs and closures without an exclusion can wait for a later message. Any other change precedes
+the replies that depend on it. A gateway whose feed is older than 0.2 s asks its replica before it answers from memory.
+While the feed is active, a researcher who waits gets a keepalive every 0.7 s, which replaces her client's health checks.
+A gateway answers health checks and sends progress notices only while its replica commits. With over 1,000 open runs it tolerates a pause of 0.3 ms for each further one, up to 3 s, since a failover would add load.
+Once the replica has known no leader for 0.5 s, its gateways fail the calls that need the log with `UnavailableError`.

@@ -59,3 +59,42 @@ For a group, the request cap is applied without its requests' spending, so the t
 
 At commit f01a59d3, one virtual machine with 8 cores held all three replicas, each with 4,168 MB of state and only 98 MB of archives. A restart took 3.0 s, and **an empty replica voted after 18.8 s.**
 Lists took 4 to 116 ms. The preview had 1,200 rows and took 0.49 s, before its query was divided into ranges. So documents and approvals stay in the state: moving them would shorten each backup and catch-up by about two thirds, but no target needs it.
+
+## Archives, repeated calls and deadlines in release 0.6
+
+Once 1,000 runs are final (`archive_run_count`), they move with their partials and the receipts into one compressed blob. One command
+then replaces their rows, and the small blobs are deleted. The state keeps each run's id, researcher, fingerprint, location
+and contributors, so idempotency and verdicts never depend on a blob. A run of over 8 MiB gets an archive of its own. While 50 runs are open, and for the last runs of such a burst, archiving waits for a backlog
+of 30 archives.
+
+### Repeated calls
+
+A client repeats a slow call at another replica, and a paused replica can apply its copy much later.
+
+| Change | Identity | A late copy |
+|---|---|---|
+| A request | The hash of its document | Finds the request |
+| A withdrawal | The request | Finds its outcome |
+| A run | The researcher, request and idempotency key | Finds the run. It is refused if any submission of that run has been refused since it was sent. |
+| A removal or admission | A number that the client draws first, and signs | Changes nothing after a higher number |
+| A revocation list | Its serial numbers | Adds nothing |
+
+A client raises a refusal only if it holds for every copy, or if every attempt was refused. Otherwise it raises `UnavailableError`.
+It does not repeat a call whose message is still being transferred. A hospital's call and `wait_for_result` also await that transfer, for up to 1,024 s.
+
+Some refusals of a run depend on state that can change: a pending request, an accountant, or a [ballot](../docs/hub.md#ballots). The hub
+commits each of these under the run's id, and from then on admits only an **attempt** with a higher number. A restore can lose that record,
+so an attempt also holds only in its [generation](../docs/hub.md#generations-and-interrupted-runs). A first attempt has the generation in which its connection
+opened. A client that still waits sends a stale attempt again under a new number, which costs two round trips.
+
+### Deadlines
+
+Each replica times a run on its monotonic clock from the moment that it applies the admission. No wall clock affects a deadline.
+After a restart, a change of leader or a late admission, a replica asks the others for their remaining times, and all adopt the shortest.
+After a late admission that waits 4 ms for each open run, until a third of the deadline at most. With over 1,000 open runs, only the leader then answers.
+
+If every process has restarted, the machine that admitted a run still knows its time, unless that machine has rebooted.
+When no replica knows the time, or the only one that does applied the admission late, the run closes late by at most its deadline. It never closes early.
+
+Deadlines stop while the hub has no quorum for over 3 s. Each replica extends its timers by the time in which it saw none, and the exchange undoes that if another replica saw one.
+A restarted machine forgets a time that would end within 3 s. After such a gap in its replies, a hospital lists its open runs, and serves the extended ones again.

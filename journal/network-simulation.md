@@ -184,3 +184,10 @@ rule itself: no envelope leaves before a reply has acknowledged that session's r
 
 Some rare paths occur once or twice in 150 seeds, and any change of the product changes every seed. A fixed range would then fail by
 chance, so the suite runs its range and continues, up to seed 1,000, while a path is missing.
+
+## What the checkers excuse in release 0.6
+
+The checkers compare what users and hospitals send and receive with each committed ledger record and hub command. The simulated
+researchers keep closures, return them and resume runs; in the campaigns with losses of the hub, one of them keeps none.
+A checker excuses a violation only if `loss_history.py` shows that the injected faults destroyed every copy of the record.
+The excuse for a lost vote ends when its hospital has synced, and that for a rollback without a trace when every hospital has.

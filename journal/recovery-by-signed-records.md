@@ -135,3 +135,14 @@ that wait.
 
 **A rollback that no hospital shows.** Images of all machines are equal to their disks after a power
 loss. After 5 s without a hospital, reads show the images' state.
+
+## Withdrawals with removed hospitals in release 0.6
+
+Once all of them are removed, a withdrawal or such a rejection asks the members that have approved instead, and their veto replaces their approval. Until one has answered, the request gets no outcome.
+If the hub has rebooted since a removed hospital last connected, that hospital must first have [departed](../docs/hub.md#departed-hospitals).
+After a reboot or restore, an open withdrawal asks for no veto until the request's hospitals have synced, and not at all if one of them has rejected it.
+
+A request with both a rejection and the veto of a withdrawal is `withdrawn`. So while a withdrawal is under way, or after a
+known [loss](../docs/hub.md#syncing), a rejection becomes the outcome only once the request's other hospitals, removed or not, have voted, synced or [departed](../docs/hub.md#departed-hospitals).
+Each hospital with a rejection or veto then stores that outcome for a restored hub.
+A hospital that was removed before the withdrawal is asked for a veto only when no member is undecided, so a member's rejection does not wait for it.

@@ -70,3 +70,21 @@ refuses them, and their cost stays in the escrow allowance for the year. It coul
 envelope if it knew that none had left. But a successor may have sent it meanwhile, so this needs the
 session in the owner's log as well, and makes the release rule harder to read. The loss is availability,
 never privacy: the dataset falls back to strict release until a data owner raises the allowance.
+
+## Envelopes in release 0.6
+
+The sealed partial, or **envelope**, travels with the claim, so a run ends at its deadline whatever an owner does afterwards.
+It leaves only after the hub has committed the debit's receipt. If it is refused, its charge stays
+[reserved](../docs/guarantees.md#the-reserve). To keep that amount small, a run that does not fit in the escrow window waits for the
+verdicts on earlier ones. Researchers take turns by bytes, so a count does not wait behind large results.
+A hospital stores the values with the envelope's key, and rebuilds the envelope from those.
+
+An envelope that would take the link for over a second, or that has over 128 KiB and four times the size of any recent message, is uploaded
+before its hold, in slices, between which other calls pass.
+The slices are encrypted under a random key, and the claim carries only that key. So the envelope leaves when its key does, and an upload that ends too
+late has no debit. A gateway keeps slices in memory. The owner sends the rest to the responsive gateway that has the most, and uploads them again if they are lost.
+It stops an upload whose run it would decline.
+
+A leader makes a hold, and sends an envelope, only while the run's deadline is ahead and the hub has just answered.
+Otherwise it asks for the verdict. A hold names the one process that may send its envelope, and another leader first
+commits that it takes over. So that process can commit that a refused envelope never left, which frees its reserve.

@@ -72,3 +72,27 @@ So 3 s needs a replica that does not see most runs, which means shards by run, a
 - **"The replica needs priority over its gateways."** With niceness 5 and `SCHED_BATCH` for them, Burst's p99 was 0.21 to 0.25 s, against 0.18 to 0.23 s just before.
 - **"Fewer gateways, longer periods or spread owners relieve the leader's machine."** Four gateways, a period four times as long, and owners on all machines were each within the noise or worse, on busy hosts.
 - **"Tolerating pauses ends the collapse."** It was the orphans' loop that the counters showed. The profile had only its erasures.
+
+## The hub alone in release 0.6
+
+`python -m benchmarks.hub --preset burst|thousand --new-connections` loads the hub alone, with scripted owners whose reports take 30 ms. `--trace` adds the steps inside the hub, and
+`python -m benchmarks.hub_path` has real hospitals behind a delaying proxy. The machines below were virtual ones with 8 cores, of which three voted. Each figure is the worst load machine's p99 in one burst.
+
+| Hospitals, runs of up to 12 | Machines | p99, s |
+|---|--:|---|
+| 40, 500 in 1 s | 3 | 0.19 to 0.23, and up to 0.74 on busy hosts |
+| 1,000, 6,000 in 2 s | 8 | 3.8 and 4.3 |
+| 1,000, 25,000 in 2 s | 8 | 14, and 21 on busy hosts; the target is 3 |
+
+Every replica applies every run on one thread, which takes 0.3 to 0.7 ms, so further machines add only gateways. A much slower machine can make runs of the last row late. A run waits for five of the hub's syncs, and takes about 12 kB once archived.
+The [journal](thousand.md) has the profiles. `python -m benchmarks.hub_thread` measures that thread alone, and `python -m benchmarks.hub_resources` the memory for unread results.
+
+`python -m benchmarks.hub_history` stores a year of 1.8 million runs and 110,000 requests, which is 4.2 GB of state. These figures are from one machine.
+
+| Case | Time |
+|---|---|
+| A list of requests or runs | 4 to 120 ms |
+| The hub's part of an approval preview | 0.5 s |
+| A restart from the page cache | 3 s |
+| From an empty disk until the replica votes | 19 s; a link of 1 Gbit/s needs 34 s for the state |
+| From then until it has a year's 36 GB of archives | About 7 minutes, extrapolated from 85 MB/s |
