@@ -44,7 +44,7 @@ Two waits were then shortened. One later burst each gave 4.7 and 5.9 s, against 
 
 | Wait | Before | Now |
 |---|--:|--:|
-| Each voter waits for a running voter that it may not know. That one now dials every 0.25 s and not every second, so the margin for its handshake has grown from 0.3 to 0.55 s. | 1.3 s | 0.8 s |
+| Each voter waits for a running voter that it may not know. That one now dials every 0.25 s and not every second, so the margin for its handshake has grown from 0.3 to 0.55 s. | 1.3 s | 0.8 s. **Reverted:** empty founders then elected a leader without committed entries during a partition of 1 s, which an existing test showed. |
 | A hospital waits before its next session. It now does so only if the last one was that short. | 0.2 s | 0 |
 
 ## The missing handover

@@ -158,7 +158,7 @@
 - [A rebuilt result lost a contributor, or gave another reason](rebuilt-result-guesses-exclusions.md)
 - [A recovery dropped half of a policy change, or left a budget below what was spent](recovery-drops-half-of-a-change.md)
 - [A refresh made its catalog unavailable while half of the hospitals were down](refresh-stops-its-catalog.md)
-- [A rollback of the hub stops a hospital that only lost power](ambiguous-rollback-stops-hospital.md)
+- [A rollback of the hub stops a hospital that only lost power (open)](ambiguous-rollback-stops-hospital.md)
 - [A restored disk counted toward a second lost majority](restored-disk-counts-twice.md)
 - [A refusal for differing schemas gave advice that did not work](nullable-column-refusal.md)
 - [A refused `group add` or `group remove` applied afterwards, and a removal could not be cancelled](refused-membership-change-applies.md)

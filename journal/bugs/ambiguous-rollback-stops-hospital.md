@@ -13,15 +13,11 @@ The first plan was for a hospital to store only the generation of its last sync.
 
 **Test.** `test_a_rollback_to_just_after_a_power_loss_stops_no_intact_hospital` in `tests/simulation/test_hub_rollbacks.py`. The simulator's checker no longer excuses this stop.
 
-## The opposite order
+**Still open.** The opposite order remains. The hub returns to images while the only hospital that can prove it is absent. The hub and another hospital then lose power, and the first returns.
+Its proof concerns the rollback, but it has seen neither generation, so it also counts against the power loss. A random history showed that. It errs toward the budget, and its scripted history is expected to fail.
 
-The hub returns to images while the only hospital that can prove it is absent. The hub and another hospital then lose power, and the first returns.
-It has seen neither generation, so its proof also counted against the power loss. If it returned before the other hospital had synced, the hub marked that one's copy as lost, with the same result.
+**Rejected: dating the proof.** Commit 7d840fbc counted a proof only against the generation that the rollback began. That ended the needless stop. But an independent test replaced the power loss by a second return to images, of the hub and the hospital together.
+The hospital had lost three settled debits, and went on. Disks and messages are equal in both histories, so no rule serves both, and the budget comes first.
 
-**Fix.** The hub dates each proof. The rollback began the generation after the last one that both know. The proof counts only against a hospital that has not been current since then:
-one that has not synced, or whose assumption covers that generation. Without a common generation, it counts against all as before.
-
-A first proof no longer ends every assumption, so a second hospital's proof now counts although its copy is already lost. It may have seen a later rollback.
-A hospital stores the list of generations before a new revocation list, so that it cannot date a lost revocation too early.
-
-**Tests.** `test_a_power_loss_after_an_unproved_rollback_stops_no_intact_hospital` and `test_the_proof_of_a_second_rollback_counts_after_that_of_the_first`.
+**A proof that looked like a repetition.** The same test took the hub's image while the prover was syncing after a first rollback. That image already calls the prover's copy lost, so its proof of the second rollback was ignored, as in 0.5.
+Such a proof now counts against a generation whose predecessor the prover knows. Counting it against all unknown ones stopped an intact hospital in a random history. `test_a_proof_counts_although_the_image_has_an_earlier_one` and `test_the_proof_of_an_earlier_rollback_stops_a_hospital_that_lost_debits` have both histories.

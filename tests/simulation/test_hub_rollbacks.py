@@ -1,10 +1,15 @@
 """The hub's machines return to images, which `node restore` has not marked."""
 
+from unittest import mock
+
 import pytest
 
 from riverbend import NotFoundError
+from tests.simulation.connection import SimulatedConnection
 from tests.simulation.network_scenario import (
     OWNER,
+    KnownIssueError,
+    is_report,
     mark_known_issue,
     open_scenario,
     require_outcome,
@@ -76,63 +81,79 @@ def test_a_rollback_to_just_after_a_power_loss_stops_no_intact_hospital(history)
         assert not scenario.get_budget().needs_confirmation
 
 
-def pause_group(scenario, group):
-    for replica in scenario.list_replicas(group):
-        replica.pause()
-
-
-def resume_group(scenario, group):
-    for replica in scenario.list_replicas(group):
-        replica.resume()
-    scenario.simulation.run_for(15)
-
-
-def roll_back_without_proof(scenario, absent_owners):
-    """The hub loses a record of the first of absent_owners, which stay paused."""
-    scenario.checker.is_hub_healthy = False
-    image = scenario.deployment.create_backup("hub")
-    scenario.run_task(scenario.workload.set_policy(absent_owners[0], {"escrow_allowance": 1}))
-    for owner in absent_owners:
-        pause_group(scenario, owner)
-    scenario.deployment.restore_backup("hub", image, is_marked=False)
-    scenario.simulation.run_for(15)
-
-
-@pytest.mark.parametrize("is_proof_first", [False, True])
-def test_a_power_loss_after_an_unproved_rollback_stops_no_intact_hospital(is_proof_first):
+@mark_known_issue("a late proof of a rollback also counts against a later power loss")
+def test_a_power_loss_after_an_unproved_rollback_stops_no_intact_hospital():
     with open_scenario(1) as scenario:
-        prover = scenario.deployment.owners[1]
-        roll_back_without_proof(scenario, [prover])
-        hub_replicas, own_replicas = scenario.list_replicas("hub"), scenario.list_replicas(OWNER)
-        for replica in (*hub_replicas, *own_replicas):
+        deployment, simulation = scenario.deployment, scenario.simulation
+        scenario.checker.is_hub_healthy = False
+        prover = deployment.owners[1]
+        image = deployment.create_backup("hub")
+        scenario.run_task(scenario.workload.set_policy(prover, {"escrow_allowance": 1}))
+        for replica in scenario.list_replicas(prover):
+            replica.pause()
+        deployment.restore_backup("hub", image, is_marked=False)
+        simulation.run_for(15)
+        replicas = [*scenario.list_replicas("hub"), *scenario.list_replicas(OWNER)]
+        for replica in replicas:
             replica.lose_power()
-        for replica in hub_replicas:
+        for replica in replicas:
             replica.start()
-        if is_proof_first:
-            resume_group(scenario, prover)
-        for replica in own_replicas:
-            replica.start()
-        scenario.simulation.run_for(15)
+        simulation.run_for(15)
         assert not scenario.get_budget().needs_confirmation
-        if not is_proof_first:
-            resume_group(scenario, prover)
+        for replica in scenario.list_replicas(prover):
+            replica.resume()
+        try:
+            simulation.run_for(15)
+        except AssertionError as error:
+            if "a power loss has stopped a hospital" not in str(error):
+                raise
+            raise KnownIssueError(str(error)) from error
         assert not scenario.get_budget().needs_confirmation
 
 
-def test_the_proof_of_a_second_rollback_counts_after_that_of_the_first():
+def lose_debits(scenario, images):
+    for _ in range(3):
+        scenario.execute_run()
+    scenario.simulation.run_for(3)
+    assert scenario.get_budget().spent
+    for group, image in images.items():
+        scenario.deployment.restore_backup(group, image, is_marked=False)
+    scenario.simulation.run_for(15)
+
+
+def test_the_proof_of_an_earlier_rollback_stops_a_hospital_that_lost_debits():
     with open_scenario(1) as scenario:
-        deployment = scenario.deployment
-        first_prover, second_prover = deployment.owners[1:]
-        roll_back_without_proof(scenario, [first_prover, second_prover])
-        images = {group: deployment.create_backup(group) for group in (OWNER, "hub")}
-        resume_group(scenario, second_prover)
-        for owner in (OWNER, second_prover):
-            scenario.run_task(scenario.workload.set_policy(owner, {"escrow_allowance": 2}))
-        pause_group(scenario, second_prover)
-        for group, image in images.items():
-            deployment.restore_backup(group, image, is_marked=False)
-        scenario.simulation.run_for(15)
-        resume_group(scenario, first_prover)
-        assert not scenario.get_budget().needs_confirmation
-        resume_group(scenario, second_prover)
+        deployment, simulation = scenario.deployment, scenario.simulation
+        scenario.checker.is_hub_healthy = False
+        prover, image = deployment.owners[1], deployment.create_backup("hub")
+        scenario.run_task(scenario.workload.set_policy(prover, {"escrow_allowance": 1}))
+        for replica in scenario.list_replicas(prover):
+            replica.pause()
+        deployment.restore_backup("hub", image, is_marked=False)
+        simulation.run_for(15)
+        lose_debits(scenario, {group: deployment.create_backup(group) for group in (OWNER, "hub")})
+        for replica in scenario.list_replicas(prover):
+            replica.resume()
+        simulation.run_for(15)
+        assert scenario.get_budget().needs_confirmation
+
+
+def test_a_proof_counts_although_the_image_has_an_earlier_one():
+    def send_call(connection, call_id, body, send=SimulatedConnection._send_call):
+        if not (body and connection._identity.group == prover and is_report(body)):
+            send(connection, call_id, body)
+
+    with open_scenario(1) as scenario:
+        deployment, simulation = scenario.deployment, scenario.simulation
+        scenario.checker.is_hub_healthy = False
+        prover, image = deployment.owners[1], deployment.create_backup("hub")
+        scenario.run_task(scenario.workload.set_policy(prover, {"escrow_allowance": 1}))
+        with mock.patch.object(SimulatedConnection, "_send_call", send_call):
+            deployment.restore_backup("hub", image, is_marked=False)
+            simulation.run_for(15)
+            images = {group: deployment.create_backup(group) for group in (OWNER, "hub")}
+        simulation.run_for(40)
+        scenario.run_task(scenario.workload.set_policy(prover, {"escrow_allowance": 2}))
+        lose_debits(scenario, images)
+        simulation.run_for(15)
         assert scenario.get_budget().needs_confirmation

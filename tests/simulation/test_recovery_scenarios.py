@@ -186,7 +186,8 @@ def _keep_assumptions(end_generation, generations, is_history_lost):
     records = [item for item in generations._owners.records.values() if item.assumes_no_loss]
     end_generation(generations, is_history_lost)
     for record in records:
-        record.assumes_no_loss, record.assumed_generations = True, []
+        record.assumes_no_loss = True
+    generations._store.execute("DELETE FROM settings WHERE name LIKE 'assumption_generation/%'")
 
 
 def _list_every_run(start_session, state, *arguments):

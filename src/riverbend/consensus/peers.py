@@ -28,9 +28,9 @@ _Purpose = Literal["control", "bulk", "probe"]
 _PURPOSES: tuple[_Purpose, ...] = ("control", "bulk")
 _MIN_REDIAL_SECONDS = 0.05
 _MAX_REDIAL_SECONDS = 0.25
-# A running peer has dialed a started replica, and campaigned, within this time. A group's
-# recovery from a power loss waits that long, so the interval above is short.
-CONTACT_DELAY_SECONDS = _MAX_REDIAL_SECONDS + 0.55
+# A running peer has dialed a started replica, and campaigned, within this time, also after a
+# partition of a second. A group's recovery from a power loss waits that long.
+CONTACT_DELAY_SECONDS = _MAX_REDIAL_SECONDS + 1.05
 _PING_INTERVAL_SECONDS = 1.0
 # An unused connection is pinged at this interval, so that firewalls keep it.
 _KEEPALIVE_SECONDS = 20.0

@@ -66,12 +66,6 @@ class OwnerRecord(msgspec.Struct, array_like=True):
     loss_hash: bytes = b""
     # The revocations from a machine's NAME.crl that this history of the hub cannot have sent it.
     unsent_serial_numbers: list[str] = []
-    # The last earlier generation in which it has synced, or 0.
-    synced_generation: int = 0
-    # The generations whose start assumes_no_loss concerns. If it is empty, that is all of them.
-    assumed_generations: list[int] = []
-    # Whether it has shown a loss since it was last synced. It repeats that until it syncs.
-    has_shown_loss: bool = False
 
 
 def rank_membership(membership: MembershipDocument) -> tuple[int, bool]:

@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Callable, Iterable
 
 from riverbend.hub.state.commands import Admission, MergeNetworkRecords
-from riverbend.hub.state.owners import OwnerRecord, OwnerTable
+from riverbend.hub.state.owners import OwnerTable
 from riverbend.hub.state.recovery.memberships import MembershipRecovery
 from riverbend.hub.state.recovery.results import ResultRecovery
 from riverbend.hub.state.run import Run
@@ -19,6 +19,8 @@ from riverbend.transport.identity import Identity, RevocationList
 
 # Far above any time in Unix milliseconds, and far below the largest Count.
 _MAX_UNVERIFIED_NUMBER = 2**53
+# With an owner's name, the setting of the last generation in which it has set assumes_no_loss.
+_ASSUMPTION_PREFIX = "assumption_generation/"
 
 
 class Generations:
@@ -67,7 +69,6 @@ class Generations:
 
     def end_generation(self, is_history_lost: bool) -> None:
         """Keep only what is signed or confirmed, and make every hospital sync again."""
-        ended_generation = self.current
         self._set_generation(0)
         self._set_sync_window(True)
         self._votes.tentative_outcomes.clear()
@@ -79,15 +80,17 @@ class Generations:
             record.has_returned_records, record.records_version = False, 0
             if self._owners.is_synced(name):
                 record.is_removed_since_sync = name in self._owners.removed_names
-                record.synced_generation, record.has_shown_loss = ended_generation, False
             # A loss stays known through later reboots.
             if record.copy_state != "lost":
                 self._owners.set_copy_state(name, "rebooted")
             self._owners.end_session(name)
         if is_history_lost:
-            self._results.forbid_automatic_resumption()
-            for name in sorted(self._owners.unsynced_names):
-                self.lose_copy(name)
+            self._record_loss()
+
+    def _record_loss(self, reporter: str = "") -> None:
+        self._results.forbid_automatic_resumption()
+        for name in sorted(self._owners.unsynced_names):
+            self.lose_copy(name, keeps_session=name == reporter)
 
     def record_kept_revocations(self, revocations: RevocationList) -> None:
         """Note the entries of a machine's NAME.crl that the state lacks, before they are stored.
@@ -102,41 +105,16 @@ class Generations:
                 )
                 self._owners.unsaved_names.add(name)
 
-    def _list_unsynced_generations(self, record: OwnerRecord) -> list[int]:
-        generations = self._owners.get_network_records().generations
-        if record.synced_generation not in generations:
-            return generations
-        return generations[generations.index(record.synced_generation) + 1 :]
-
-    def _date_rollback(self, known_generations: list[int]) -> int | None:
-        """Return the generation that began without a record of the holder of known_generations.
-
-        That is the successor of the last one that it knows, since the hub acknowledges nothing
-        before it has sent its list. The result is 0 if it knows the current one, and None if none.
-        """
-        generations = [*self._owners.get_network_records().generations, 0]
-        pairs = itertools.pairwise(generations)
-        successors = [later for earlier, later in pairs if earlier in known_generations]
-        return successors[-1] if successors else None
-
-    def _record_rollback(self, reporter: str, generation: int | None) -> None:
-        """Distrust each ledger that has not been current since generation, or any if it is None."""
-        for name in sorted(self._owners.unsynced_names):
-            record = self._owners.records[name]
-            if not generation or generation in self._list_unsynced_generations(record):
-                self.lose_copy(name, keeps_session=name == reporter)
-        self.report_double_losses(reporter, generation)
-
-    def report_double_losses(self, reporter: str, generation: int | None) -> None:
+    def report_double_losses(self, reporter: str, known_generations: list[int]) -> None:
         """Make each hospital that took this rollback for a power loss append a LossEntry.
 
         It may have been rolled back too. An origin that is not its own stands for that history.
-        generation is the result of _date_rollback.
+        reporter has returned its records in or after each of known_generations, so its proof is of
+        a later rollback than those.
         """
         for name, record in sorted(self._owners.records.items()):
-            assumed = record.assumed_generations
-            is_refuted = generation is None or not assumed or generation in assumed
-            if record.assumes_no_loss and is_refuted:
+            generation = self._store.get_setting(_ASSUMPTION_PREFIX + name)
+            if record.assumes_no_loss and generation not in known_generations:
                 record.assumes_no_loss = False
                 self._owners.add_origins(name, [self.current.to_bytes(8)])
                 self._owners.unsaved_names.add(name)
@@ -165,11 +143,8 @@ class Generations:
         owners, holder = self._owners, command.owner
         record = owners.get_session(holder, command.session)
         if command.assumes_no_loss:
-            earlier = record.assumed_generations if record.assumes_no_loss else []
-            assumed = {*earlier, *self._list_unsynced_generations(record)}
-            generations = owners.get_network_records().generations
-            record.assumed_generations = [item for item in generations if item in assumed]
             record.assumes_no_loss = True
+            self._store.set_setting(_ASSUMPTION_PREFIX + holder, self.current)
         known_names = owners.get_network_records().roster
         lost_names = {name for name in command.roster if name not in known_names}
         if lost_names and not owners.is_synced(holder):
@@ -184,18 +159,17 @@ class Generations:
         if lacks_revocations and record.copy_state == "rebooted":
             lost_names.add(holder)
         # A synced hospital has told all that it knew. Its own restore can bring back other records.
-        if not owners.is_synced(holder):
-            generation = self._date_rollback(command.generations)
-            has_evidence = bool(command.is_history_lost or lacks_revocations)
-            # Another hospital may have shown an earlier rollback than this one has seen.
-            is_further_proof = has_evidence and generation and not record.has_shown_loss
-            record.has_shown_loss |= has_evidence
-            if lost_names:
-                self._results.forbid_automatic_resumption()
-            if lost_names or is_further_proof:
-                self._record_rollback(holder, generation)
+        if lost_names and not owners.is_synced(holder):
+            self._record_loss(holder)
+            self.report_double_losses(holder, command.generations)
             for name in sorted(lost_names):
                 self.lose_copy(name, keeps_session=name == holder)
+        elif command.is_history_lost and not owners.is_synced(holder):
+            # An image that was taken during its last sync already calls its copy lost. A return to
+            # that image began a generation whose predecessor it knows.
+            pairs = itertools.pairwise(owners.get_network_records().generations)
+            unrelated = [later for earlier, later in pairs if earlier not in command.generations]
+            self.report_double_losses(holder, [*command.generations, *unrelated])
         for name in sorted(command.roster.keys() & owners.records.keys()):
             owners.add_origins(name, command.roster[name])
         unverified = [
