@@ -47,6 +47,6 @@ Ending it only if the list has grown would let a researcher read from a charge t
 
 ## Defects that a review found
 
-- Publishing the current snapshot again, as `dataset confirm` does, gave rows that predate an exclusion list a later ledger position, so `reuse_days` applied to them. The log now compares the list's version when it applies a publication, which also orders it against a concurrent exclusion, and repeats the list's ledger entry after such a republication. Repeating it after every unchanged snapshot id was rejected: without a salt, that would show the hub that no patient had changed.
+- Publishing the current snapshot again, as `dataset confirm` does, gave rows that predate an exclusion list a later ledger position, so `reuse_days` applied to them. The log now compares the list's version when it applies a publication, which also orders it against a concurrent exclusion, and repeats the list's ledger entry after such a republication. Repeating it after every unchanged snapshot id was rejected: without a salt, that would show the hub that no patient had changed. The remaining disclosure is that a republication between an exclusion and the next import shows whether the list has grown, though not whether a listed patient was present.
 - A draw's age came from the leader's timestamp, so one clock that was ahead extended `reuse_days`. It now also counts from the committed day at the debit. Requiring only a non-negative age would have allowed the reuse again once the calendar reached the timestamp.
 - The shrink check compared row counts after exclusions, so a refused import showed that a listed patient was present, and kept her rows published. It now compares the counts before exclusions.
