@@ -59,3 +59,17 @@ standard error. The first is about twice the first-order bias, and the second is
 | Risk ratio | 1,000; 20 | 0% | 93% | 94% |
 
 The least of all 36 cases is now 93%. The interval of tau covered 0 in at least 93%, but for 90% with differences at 100 events and a deviation of 40.
+
+## Hospitals that treat different shares
+
+A hospital's table first took one Newton step from the pooled coefficients to its own. Its own intercept made that step long, so its interval widened or it was omitted, and heterogeneity was understated.
+Another intercept only multiplies one arm's weighted density by a constant, which normalized means cancel. So the step now removes only the difference of the arms' weighted covariate means.
+For 6 hospitals of 10,000 patients without noise:
+
+| Treated share | Hospitals with an estimate, before and after | tau before | tau after | tau of statsmodels |
+|---|--:|--:|--:|--:|
+| 24 to 34% | 6, 6 | 0.284 | 0.293 | 0.292 |
+| 20 to 40% | 4, 6 | 0.084 | 0.273 | 0.271 |
+| 13 to 51% | 2, 6 | 0 | 0.271 | 0.266 |
+
+The weights remain those of the pooled intercept, so a hospital's effect is that of the patients whom those weights emphasize. A hospital with very different slopes still has a wide interval or none.

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 import statsmodels.api as sm
 from msgspec.structs import replace
+from scipy.special import expit, logit
 
 from benchmarks.comparisons import (
     COHORT_SQL,
@@ -20,8 +21,13 @@ from riverbend.client.model_checks import describe_model
 from riverbend.client.request_text import format_revised_request
 from riverbend.engine.executor import prepare_statistic
 from riverbend.inference.balance import tabulate_balance, tabulate_group_sizes
-from riverbend.inference.comparisons import check_overlap, compare_outcomes
+from riverbend.inference.comparisons import (
+    check_overlap,
+    compare_outcomes,
+    estimate_hospital_balance,
+)
 from riverbend.inference.newton import plan_round
+from riverbend.inference.rounds import build_round
 from riverbend.inference.simulation import simulate_rounds
 from riverbend.model.design import FIT_ROUND, TERM_UNITS, build_design, validate_model
 from riverbend.model.epsilon import parse_epsilon
@@ -77,6 +83,40 @@ def assert_equals_statsmodels(differences, ratios, design, frame):
     fit = model.fit(cov_type="HC0")
     expected = np.exp([fit.params["treated"], *fit.conf_int().loc["treated"]])
     assert read_interval(ratios, outcome="admitted") == pytest.approx(expected, rel=0.001)
+
+
+@pytest.mark.parametrize("age_slope", [0, 0.01])
+def test_hospitals_with_unequal_treated_shares_have_their_own_ratios(compiled, age_slope):
+    generator, design, frames = np.random.default_rng(5), build_design(compiled[0]), []
+    for sign, ratio in ((-1, 0.5), (0, 0.8), (1, 1.2)):
+        frame = generate_patients(20_000, generator)
+        predictors = logit(frame.propensity)
+        offsets = sign * (1.2 + age_slope * (frame.age - 58))
+        frame["treated"] = generator.random(len(frame)) < expit(predictors + offsets)
+        risks = 0.8 * expit(predictors) * ratio**frame.treated
+        frames.append(frame.assign(admitted=generator.random(len(frame)) < risks))
+    hospital_sums, sent_parameters = [ComparisonSums(design, frame) for frame in frames], []
+
+    def compute_totals(parameters):
+        sent_parameters.append(parameters)
+        return sum(sums(parameters) for sums in hospital_sums)
+
+    simulate_comparison(compiled, compute_totals)
+    variances = [0] * compiled[1].release.value_count
+    for frame, sums in zip(frames, hospital_sums, strict=True):
+        rounds = [build_round(design, item, sums(item), variances, []) for item in sent_parameters]
+        estimate = estimate_hospital_balance(design, rounds)
+        assert estimate.failure is None
+        ratios = compare_outcomes(design, rounds, estimate, []).ratios
+        weights = compute_overlap_weights(design, frame)
+        groups = sm.add_constant(frame.treated * 1.0)
+        model = sm.GLM(frame.admitted * 1.0, groups, sm.families.Poisson(), var_weights=weights)
+        fit = model.fit(cov_type="HC0")
+        log_ratio, low, high = np.log(read_interval(ratios, outcome="admitted"))
+        assert log_ratio == pytest.approx(fit.params["treated"], abs=fit.bse["treated"])
+        # Another slope needs a step, and the interval allows for that step's curvature.
+        width_ratio = (high - low) / np.ptp(fit.conf_int().loc["treated"].to_numpy())
+        assert 0.9 < width_ratio < (1.5 if age_slope else 1.1)
 
 
 def test_huge_epsilon_gives_the_pooled_figures(compiled, execute_round, read_frame):

@@ -10,7 +10,12 @@ from riverbend.client.fit import Fit, read_rounds
 from riverbend.client.result import Result
 from riverbend.inference.balance import tabulate_balance, tabulate_group_sizes
 from riverbend.inference.cells import ALL_HOSPITALS, HOSPITAL
-from riverbend.inference.comparisons import OutcomeTables, check_overlap, compare_outcomes
+from riverbend.inference.comparisons import (
+    OutcomeTables,
+    check_overlap,
+    compare_outcomes,
+    estimate_hospital_balance,
+)
 from riverbend.inference.estimates import Estimates
 from riverbend.inference.regression import ModelEstimate, estimate_model
 from riverbend.inference.rounds import Round
@@ -54,12 +59,12 @@ class Comparison(Fit):
 
     @property
     def differences_by_hospital(self) -> Estimates:
-        """The differences within each hospital, under its own propensity model, and in all."""
+        """The differences within each hospital, with its own covariates balanced, and in all."""
         return self._tabulate_hospitals("differences", -math.inf)
 
     @property
     def ratios_by_hospital(self) -> Estimates:
-        """The risk ratios within each hospital, under its own propensity model, and in all."""
+        """The risk ratios within each hospital, with its own covariates balanced, and in all."""
         return self._tabulate_hospitals("ratios", 0)
 
     @functools.cached_property
@@ -67,7 +72,7 @@ class Comparison(Fit):
         tables = {}
         for name in self.contributors if self.is_converged else ():
             rounds = read_rounds(self._results, [name])
-            estimate = self._estimate_model(self._design, rounds)
+            estimate = estimate_hospital_balance(self._design, rounds)
             tables[name] = estimate, compare_outcomes(self._design, rounds, estimate, [])
         return tables
 

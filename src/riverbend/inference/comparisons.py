@@ -20,8 +20,8 @@ from riverbend.inference.intervals import (
     invert_interval,
 )
 from riverbend.inference.periods import Array
-from riverbend.inference.regression import ModelEstimate, NewtonStep
-from riverbend.inference.rounds import Round
+from riverbend.inference.regression import ModelEstimate, NewtonStep, estimate_pooled_model
+from riverbend.inference.rounds import PooledRounds, Round
 from riverbend.model.design import ArmSum, Design
 
 # The names of the arms, by their index.
@@ -31,6 +31,11 @@ _MIN_EVENT_COUNT = 10
 # The largest NewtonStep.distance that the slopes correct. Per unit of it, the curvature that they
 # omit is taken to move a mean by this share of the outcome's deviation.
 _MAX_DISTANCE, _CURVATURE = 0.25, 0.25
+_POOLED_CAUSE = "the comparison needs more rounds or a larger epsilon, or the groups do not overlap"
+_HOSPITAL_CAUSE = (
+    "its covariates predict treatment differently than in the other hospitals, or it has too few "
+    "patients for this epsilon"
+)
 # The treated less the controls.
 CONTRAST = np.array([-1, 1])
 
@@ -87,7 +92,9 @@ def compare_outcomes(
     )
 
 
-def check_overlap(design: Design, last: Round, estimate: ModelEstimate) -> ModelEstimate:
+def check_overlap(
+    design: Design, last: Round, estimate: ModelEstimate, imbalance_cause: str = _POOLED_CAUSE
+) -> ModelEstimate:
     """Return the propensity model's `estimate`, with the failure of the comparison, if any.
 
     The outcomes need less convergence than the coefficients, which can then have no terms.
@@ -99,12 +106,34 @@ def check_overlap(design: Design, last: Round, estimate: ModelEstimate) -> Model
         failure = "noise hides the patients who could be in either group: the groups hardly overlap"
     elif not estimate.last_step.distance <= _MAX_DISTANCE:
         failure = (
-            "the last round's weights were still far from balancing the groups: the comparison "
-            "needs more rounds or a larger epsilon, or the groups do not overlap"
+            f"the last round's weights were still far from balancing the groups: {imbalance_cause}"
         )
     else:
         return dataclasses.replace(estimate, failure=None)
     return ModelEstimate(estimate.counts, failure)
+
+
+def estimate_hospital_balance(design: Design, rounds: Sequence[Round]) -> ModelEstimate:
+    """Return check_overlap of the step that equalizes the arms' weighted means in one hospital.
+
+    The rounds sent the coefficients of all hospitals. Another intercept multiplies one arm's
+    weighted density by a constant, which needs no correction, so the score excludes that part.
+    """
+    pooled, last = PooledRounds(design, rounds), rounds[-1]
+    features = [(), *((index,) for index in range(1, design.feature_count))]
+    indexes = [design.arm_sums.index(ArmSum("weight", (), item)) for item in features]
+    sums, variances = last.arm_sums[indexes], last.arm_variances[indexes, None]
+    weights = np.maximum(sums[0], np.sqrt(variances[0]))
+    means = sums[1:] / weights
+    mean_variances = ((variances[1:] + means**2 * variances[0]) / weights**2).sum(1) / 4
+    # projection @ score is the arms' average weight times the difference of their means.
+    projection = np.diag([0.0] + [1.0] * len(means))
+    projection[1:, 0] = -means.mean(1)
+    covariance = projection @ pooled.score_covariance @ projection.T
+    covariance += np.diag([pooled.score_covariance[0, 0], *mean_variances * pooled.score[0] ** 2])
+    scale = pooled.estimate_information(1)[0, 0] / weights.mean()
+    pooled.score, pooled.score_covariance = scale * projection @ pooled.score, scale**2 * covariance
+    return check_overlap(design, last, estimate_pooled_model(pooled), _HOSPITAL_CAUSE)
 
 
 def _estimate_arm_means(

@@ -107,7 +107,12 @@ class ModelEstimate:
 
 def estimate_model(design: Design, rounds: Sequence[Round]) -> ModelEstimate:
     """Return the estimate after one more Newton step from the last of `rounds`."""
-    pooled = PooledRounds(design, rounds)
+    return estimate_pooled_model(PooledRounds(design, rounds))
+
+
+def estimate_pooled_model(pooled: PooledRounds) -> ModelEstimate:
+    """Return the estimate after the Newton step for the score and the information of `pooled`."""
+    design = pooled.design
     counts: dict[str, NoisedCount] = {
         item.kind: NoisedCount(pooled.get_sum(item), pooled.get_deviation(item))
         for item in design.sums
