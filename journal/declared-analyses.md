@@ -39,7 +39,11 @@ The price is coverage of 97 to 100% where sampling error dominates, and an estim
 `WHERE year(last_day) <= 2020` biases a declared table just as much. Restricting the cohort's SQL to rows up to the start was rejected, since one SQL also computes the event and the end.
 In place of proofs, `client/synthetic_checks.py` runs the SQL on synthetic rows, with and without the rows after the middle of each year, and counts the patients who have started by then.
 A cohort that depends only on the past has equal counts, in any spelling, and a difference is a witness that it does not. Removing a fifth is refused. Smaller changes, added patients and changed groups
-get a warning, since a landmark or "ever diagnosed" can be deliberate. The two shares are judgments, not measurements. The check needs dates and 30 synthetic patients.
+get a warning, since a landmark or "ever diagnosed" can be deliberate. The two shares are judgments, not measurements. The check needs 30 synthetic patients.
+
+With times in days, nothing says who has started by a date, and the check was skipped: the biased table still gave 0.480 for 0.761. It now counts the patients with follow-up, whose number
+later rows cannot lower in a valid cohort, and refuses a decrease by a fifth. That misses other selections, so every such request also gets a warning that names dates as the remedy.
+A valid cohort with a fixed start, a fixed end and an exclusion by earlier rows can be refused in days, and passes with dates.
 
 The same rows warn of a key or count that matches nothing. Of 90 examples, library statistics and benchmark statistics, one got that warning, for diagnosis chapters that the generator lacks.
 The median cost was 0.09 s of CPU time.

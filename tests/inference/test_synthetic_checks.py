@@ -101,12 +101,44 @@ def test_doubtful_follow_up_has_a_warning(columns, options, message):
     assert any(message in warning for warning in list_warnings("", columns, **options))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a number of days has no date")
-def test_a_cohort_with_times_in_days_that_later_rows_select_has_a_warning():
-    columns = (
-        "0 AS first_day, last_day - first_day AS last_day, admitted_on - first_day AS admitted_on"
-    )
-    assert list_warnings("WHERE year(p.last_day) <= 2020", columns.replace("- first", "- p.first"))
+def list_day_warnings(clause, start="p.first_day"):
+    columns = f"""0 AS first_day, p.last_day - {start} AS last_day,
+        p.admitted_on - {start} AS admitted_on"""
+    return list_warnings(clause, columns)
+
+
+@pytest.mark.parametrize(
+    "clause",
+    [
+        "WHERE year(p.last_day) <= 2020",
+        f"JOIN {LAST_ROWS} USING (id) WHERE year(admit_date) <= 2020",
+    ],
+)
+def test_a_cohort_with_times_in_days_from_which_later_rows_drop_patients_is_refused(clause):
+    with pytest.raises(InvalidRequestError, match="drops patients because of rows after first_day"):
+        list_day_warnings(clause)
+
+
+@pytest.mark.parametrize(
+    ("clause", "start"),
+    [
+        ("", "p.first_day"),
+        ("WHERE p.admitted_on IS NOT NULL", "p.first_day"),
+        (
+            """WHERE p.first_day < '2020-01-01'
+            AND (p.admitted_on IS NULL OR p.admitted_on >= '2020-01-01')""",
+            "DATE '2020-01-01'",
+        ),
+    ],
+)
+def test_other_cohorts_with_times_in_days_have_a_warning(clause, start):
+    [warning] = list_day_warnings(clause, start)
+    assert "Give the times as dates" in warning
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="under 30 synthetic patients match")
+def test_a_small_cohort_that_later_rows_select_has_a_warning():
+    assert list_warnings("WHERE age = 88 AND month(first_day) = 2 AND year(last_day) <= 2020")
 
 
 def list_plain_warnings(sql, **fields):

@@ -48,6 +48,10 @@ _COHORT_ADVICE = (
     "Select the cohort and its groups by what is known at the start, and end follow-up with `end` "
     "or `study_end`"
 )
+_DAYS_WARNING = (
+    "The times of [survival] are numbers of days, so selection by later rows, which biases "
+    "survival, can go undetected. Give the times as dates for the full check."
+)
 
 
 @contextlib.contextmanager
@@ -211,7 +215,8 @@ def _list_follow_up_warnings(
 def _check_selection(statistic: Statistic, survival: Survival, snapshot: Snapshot) -> list[str]:
     """Return a warning, or refuse, if rows after a day change who has started by that day.
 
-    Without the rows after it, a cohort that depends only on the past has the same patients.
+    Without the rows after it, a cohort that depends only on the past has the same patients. If
+    the times are numbers of days, only a decrease of the patients with follow-up is detectable.
     """
     tables = [
         (table, table.get_column(table.order_column))
@@ -219,8 +224,9 @@ def _check_selection(statistic: Statistic, survival: Survival, snapshot: Snapsho
         if table.order_column and table.get_column(table.order_column).type == "date"
     ]
     start = bind_patient_rows(statistic, snapshot.schema).describe_column(survival.start, "start")
-    if not tables or start.type.kind != "date":
+    if not tables:
         return []
+    has_dates = start.type.kind == "date"
     years = {
         (datetime.date(1970, 1, 1) + datetime.timedelta(days)).year
         for _, column in tables
@@ -239,9 +245,14 @@ def _check_selection(statistic: Statistic, survival: Survival, snapshot: Snapsho
         item | {_LAST_DAY: day} for item in _list_parameter_values(statistic)[:2] for day in days
     ]
     keys = "".join(f'"{name}", ' for name in survival.by)
+    exit_time = f'coalesce("{survival.event}", "{survival.end}")'
     has_started = " AND ".join(
-        f'"{name}" <= ${_LAST_DAY}' for name in (survival.start, survival.entry) if name
+        f'"{name}" <= ${_LAST_DAY}' if has_dates else f'"{name}" < {exit_time}'
+        for name in (survival.start, survival.entry)
+        if name
     )
+    # The compiler requires a use of each parameter.
+    has_started += f" AND ${_LAST_DAY} IS NOT NULL"
     sql = f"SELECT {keys}count(*) FROM {COHORT} WHERE {has_started}{' GROUP BY ALL' * bool(keys)}"
     earlier_rows = [
         f'"{table.table}" AS (SELECT * FROM "{table.table}" WHERE "{column.name}" <= ${_LAST_DAY})'
@@ -250,15 +261,19 @@ def _check_selection(statistic: Statistic, survival: Survival, snapshot: Snapsho
     full, earlier = (
         _count_patients(extended, snapshot, sql, values, ctes) for ctes in ((), earlier_rows)
     )
+    warnings = [] if has_dates else [f"{_DAYS_WARNING} {_COHORT_ADVICE}."]
     if full is None or earlier is None:
-        return []
+        return warnings
     sizes = np.maximum(full.sum(1), earlier.sum(1))
     sizes = np.where(sizes < _MIN_PATIENT_COUNT, np.inf, sizes)
     if (share := ((earlier - full).sum(1) / sizes).max()) >= _MIN_REFUSED_SHARE:
         raise InvalidRequestError(
             f"sql drops patients because of rows after {survival.start}, which biases survival: "
             f"up to {share:.0%} of a synthetic cohort. {_COHORT_ADVICE}"
+            + ("" if has_dates else ". If those rows precede the start, give the times as dates")
         )
+    if not has_dates:
+        return warnings
     changes = np.maximum((full - earlier).clip(0).sum(1), (earlier - full).clip(0).sum(1))
     if (share := (changes / sizes).max()) >= _MIN_CHANGED_SHARE:
         return [
