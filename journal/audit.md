@@ -52,3 +52,20 @@ notes.
 
 On a shared machine, 165,051 entries (150,000 debits and 5,000 integrations of one hospital) made 143 MB.
 Two runs took 4.1 and 3.5 s to export, and 18 and 11 s to verify.
+
+## Exports after a restore or an upgrade, in release 0.6
+
+**After a restore from a backup**, a hospital copies its later entries from the hub, with their positions and hashes. They
+are checked like any others. The hub has no values, so their debits may lack them. The signed head names these positions, and
+the report counts the debits and adds a note.
+
+**After an upgrade** from 0.1, 0.2 or 0.3, the earlier entries are checked by the rules of those releases. A `checkpoint` follows
+them, and then entries marked `is_recovered` that restate their effect. Those must have every earlier debit, rejection and
+revocation. The hub keeps the ledger from the checkpoint on, so an export starts there if a restore has lost earlier entries.
+
+verify with the NumPy version that made the export if only those differ. Earlier releases computed some intervals
+otherwise. An export of 0.1 or 0.2 passes if its values, and the intervals of its plain counts and sums, are right. A note then says that
+its other intervals are not verified, and the report has the right ones. Intervals that leave out a cut-off, or are open for it, also pass with a note.
+So does the `loss_bound` of a `cutoff` line, which comes from a [row histogram](../docs/library.md#the-row-histogram) that the export does not include.
+The report's intervals do not use it, and a bound below the signed cut-off count fails.
+Any other difference fails, and the remedy is to export the result again.

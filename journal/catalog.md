@@ -88,3 +88,14 @@ The starter catalog's whole run takes 3 s.
 
 It covers all library requests together, since a cap for each would grow with the library. A hundredth of the budget would refuse a second run at the usual
 epsilon of 0.1, and with a tenth, ten researchers could spend the year. The default is a twentieth. Pacing, not this cap, limits many researchers together.
+
+## Publication in release 0.6
+
+Only the author runs it. When she reads a result, her client publishes a key that opens that run alone, and `result.is_published` confirms it.
+`catalog refresh` runs and reads in one step. The run that she submitted last, if it has a contributor, replaces the earlier one, unless it is a step of a relative margin that lost a hospital. A replaced result says so, and is not offered as an earlier run:
+`run submit --reuse` with its parameters publishes its values again, at no charge. Imports do not change published cells,
+and hospitals return them to a restored hub.
+
+A refresh is served once more than half of the network's hospitals, or all that the request names, have stored its key. That usually takes milliseconds. While too many
+are down, `is_published` is false and queries get the earlier cells, since a restore of the hub could lose the refresh. If the hub is restored in that state,
+either may have been served last, so a query raises `UnavailableError` until enough hospitals have the key.

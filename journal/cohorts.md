@@ -91,3 +91,10 @@ These are median CPU seconds of five alternating runs of `study/table_one.toml` 
 | 10,000 | 0.16 | 0.21 | 0.33 | 0.003 | 0.70 |
 
 Each review here looked its names up anew. Without the review, the ratio is 1.5.
+
+## How the vocabulary's rows are copied in release 0.6
+
+Your client copies the rows that the SQL can need into the request, where they appear as cohorts and code lists with names such as `concept_1`.
+It evaluates a subquery that reads only the vocabulary. It restricts a joined table by the conditions of its `SELECT`, and by `[keys]` on a column of that table or on
+one that is joined to it. `[keys]` restricts no table below a window, an outer aggregate or `LIMIT`, whose result or cut-off count needs the other rows.
+A joined table can keep 2,000 rows. `IN (SELECT ...)` has the higher limit of code lists, and runs faster.

@@ -57,3 +57,28 @@ option of that parameter, if the command line gave it. A value from a file keeps
 
 - [Importing NumPy in a child process](commands-numpy-fork.md)
 - [Commands on large inputs](commands-large-inputs.md)
+
+## Repeated runs in release 0.6
+
+| `run submit REQUEST_ID` | Runs, waits and prints the result. Options: `--param NAME=VALUE`, `--dataset`, `--epsilon`, [`--margin`, `--relative-margin`](../docs/accuracy.md), `--deadline`, `--idempotency-key`, `--no-wait`. |
+| `run wait ID` | Waits for a result. A [provisional result](../docs/hub.md#provisional-results) is shown meanwhile on stderr, as in `run submit`. With `--provisional`, it is the output and ends the wait. `--generation` selects one of two [results of a resumed run](../docs/researchers.md#if-the-hub-fails). |
+| `run resume ID` | Continues an interrupted run, and prints its result, or the fit of which it is a round, unless you pass `--no-wait`. No hospital is charged twice. |
+| `run show ID` | Prints the result, or each hospital's progress and any provisional result. |
+| `run list` | Lists your runs. |
+| `run report ID` | Prints the figures, data dates, contributors, epsilon and a methods paragraph of a run, or of the fit that it belongs to. `--output` writes HTML with a chart. |
+| `model fit REQUEST_ID` | [Fits a model](../docs/studies.md#regression), or continues an unfinished fit. The exit code is 1 if it gives no estimate. |
+| `comparison run REQUEST_ID` | Does the same for an [adjusted comparison](../docs/studies.md#adjusted-comparisons). |
+
+Only `run submit`, `model fit`, `comparison run` and `catalog refresh` spend budget, and `run resume` after a power loss of the hub charges the hospitals that had not answered yet. If you have already run the same request with the same parameters,
+datasets and epsilon, `run submit` offers that stored result, which is free, also if it is incomplete. The order
+of a list does not matter. On a terminal it asks. In a
+script it prints a note and runs again, unless you pass `--reuse`. An `--idempotency-key` that has a run always returns that run.
+With `--reuse`, a new key names that stored result from then on. This also holds on other machines.
+Without a stored result, `--reuse` lets hospitals [reuse released values](../docs/reuse-and-pacing.md). `--retry-excluded` does that for an incomplete result too.
+It needs that run's `--epsilon` or `--margin`, and is refused if they differ or a contributor has imported since. It excludes `--relative-margin`, which would choose a new epsilon.
+Ctrl-C ends the wait, not the run. After that or an outage, the command prints the key with which a repetition pays only once.
+On a terminal it shows any warnings of `request check` and asks, unless you pass `--yes`. In a script it prints them
+before the request's first run.
+
+With two or more cores, `run submit`, `run wait` and `run show` start one child process, which
+computes the intervals of derived values and ends with the command.

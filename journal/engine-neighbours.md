@@ -61,3 +61,17 @@ raised an error that `TRY` does not catch. `ILIKE` does so after converting the 
 
 A first long run of 87,000 cases found two bugs, and a second of 98,428 reported eight differences of plan shape with one cause
 that did not depend on the data. At c4ce0b0, seeds 0 to 191 gave 116,736 cases, 58,324 with a nonzero contribution, and no failure.
+
+## The argument in release 0.6
+
+A patient's contribution is a function of her rows, the plan and the parameters. A dataset's exact values equal the sum of
+those of each patient alone.
+
+| What could reveal her | Why it does not |
+|---|---|
+| An error | Every pattern and format is checked, with each value of its parameters, before a request is accepted. An invalid result is NULL. |
+| An error in the engine | A compiled scan raises none. If DuckDB does, she is left out. Each partial has the number of such patients, noised with a share of the run's cost that they leave unused. If one hospital's number or the total passes what noise gives once in 10^8, the result says that it is biased: for a count at epsilon 0.1, from 178 patients at one hospital, or 14 at each of 40. This assumes that an error depends on her rows alone: one that DuckDB raises for everyone, because of her, is not covered. |
+| The executor | It follows from the SQL and the schema, and `riverbend request check` shows it. |
+| The method of computation | It ignores which codes occur in the data and how many rows the largest patient has, apart from the thresholds under [Answer time](../docs/privacy.md#answer-time). |
+
+`python -m tests.engine.neighbours 0 160` checks these on about 100,000 generated pairs of neighbouring datasets.

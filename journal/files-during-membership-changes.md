@@ -27,3 +27,15 @@ An import is confirmed only by its reply, so the replica counts again after the 
 Only a removal from an odd number of voters changes the quorum: 3 of the 4 others, in place of 3 of 5. A removal that fails keeps
 its mark, since clearing it would make the client's next attempt look like a delayed call. `group status` warns, and `group add`
 clears it.
+
+## Replacing a machine in release 0.6
+
+Without the removal, the same steps grow a group, up to 5 replicas. A removal that would leave fewer than 3 is refused. So is a
+fifth replica, or the removal of another of the first three, while one of them has been down since the fourth was added: start or remove that one first.
+`group add` and `group remove` succeed only once a majority of the resulting voters has the rows of each dataset, or the hub's blobs. If the copy takes
+over 30 s, repeat the command. A hospital's new replica fetches the rows before it is added, and the hub's waits until the running voters have the blobs.
+A hub machine whose disk cannot hold the blobs is refused. The new machine may have the dead one's address.
+Stop a machine that is too slow to catch up, or cannot write beside its certificate, before you replace it. Import a dataset that no running replica has before you replace a dead one. Make a new [backup](../docs/operations.md#back-up) after each change.
+
+A `group remove` that fails while it counts copies leaves the replica marked as leaving, which is also a change. New data then needs a
+majority of the other voters, and `group status` warns. Repeat the command, or cancel it with `group add` for that replica.

@@ -52,3 +52,29 @@ far tails that detections use. For five mixes of 1 to 12 hospitals, the coverage
 
 Each hospital declines a Gaussian run by its own policy, which is what privacy rests on. The others would still pay for an incomplete result.
 A client can submit before it has the request, so the hub makes the earlier check, from the reported policies.
+
+## The argument in release 0.6
+
+| Component | L2 sensitivity D | Why |
+|---|---|---|
+| Patients, counted in up to G groups | √G | She adds at most 1 to each group. |
+| A cut-off count | 1 | She counts once. |
+| Any other | Its L1 sensitivity, K × M | All her K rows can be in one group, and each adds at most M in magnitude. |
+| Any other, with `max_row_norm` = C below K | C × M | See [Clipping](#clipping). |
+
+If two integer vectors differ by d, the Rényi divergence of order a between their noised copies is at most a × Σ d² / (2 sigma²)
+for discrete Gaussian noise, as for continuous noise. Each component adds at most a × r to that sum, so the partial is rho-zCDP.
+
+The number of [patients whom errors left out](../docs/privacy.md#one-patients-evaluation) gets noise for D = 1 and the share of all aggregates together, at no further charge.
+The same sum bounds both kinds of patient. One who is not left out does not change that number, so its term is 0. One who is left out
+changes it by 1, but changes no aggregate, so their terms are 0. Either can change each cut-off count by at most 1.
+
+### Clipping
+
+Let n be the vector of a patient's kept rows by group, and let c = floor(256 × C). Her factor f is the largest integer up to 256 with
+f² × |n|² ≤ c². It depends only on her own rows. The engine multiplies each of her contributions by f, in integers.
+
+In a group with n rows she then changes a sum by at most f × n × M. In a histogram, those rows divide among bins, which cannot lengthen
+the vector. So she moves a component by at most f × |n| × M ≤ c × M in L2 norm. The noise is drawn for that sensitivity and added to
+these integers. Only then are they divided by 256 and rounded, which is post-processing. Aggregates that are
+[bounded separately](../docs/sql.md#rows-per-patient) have their own n and f.

@@ -65,3 +65,20 @@ An added identifier could change which of two tied rows came first. SQL allows b
 request should not change its answer. No order that is computed from a schema alone survives every
 added column, so a schema has `tie_order`. Import fills it in from the published schema. Refusing
 until the operator states it would have protected no more results.
+
+## The import's checks in release 0.6
+
+Import checks `belongs_to_patient` across all columns of one name. If patients share values, it
+publishes the schema without that key and says so. SQL must then name the privacy unit beside the
+identifier. If removing one patient would end all sharing, import stops and names the value instead,
+since the public schema must not depend on her. Correct those rows, or remove the key. The dataset keeps the
+declared schema too, so each later import checks the key again, and corrected files get it back.
+
+A column of integers orders `9` before `10`, and a column that also has text orders them the other way. If patients have
+such a pair in both, import keeps both orders and publishes the schema with the top-level key `compares_identifiers = false`.
+SQL then cannot compare identifiers of different names. If only one patient has such a pair, import stops and asks you to set that key.
+
+A patient's tied rows are ordered by `order_column`, `tie_order`, the identifiers with
+`belongs_to_patient`, the other identifiers and the other columns. When a dataset gets a new schema
+without `tie_order`, `dataset import` fills that key in so that the order stays the same. A new
+`order_column` needs a stated `tie_order`.

@@ -68,3 +68,24 @@ HbA1c were covered over 99% of the time.
 Sums were converted from fixed point with an integer factor. That factor was 0 when the fixed point was finer
 than the output type, as for a sum of doubles, and the result was silently 0. It turned up while reading how
 the compiler chooses scales. A test now covers each direction of conversion on both paths.
+
+## What an interval covers in release 0.6
+
+The aggregator adds the partials and only then divides. Its intervals follow each partial's own epsilon. Expressions, windows, `HAVING`, `ORDER BY` and
+`LIMIT` apply to noised values.
+
+- A count or sum is the plain total of the partials. It is unbiased, and can be negative.
+- A mean, variance or quantile stays within its bounds. When its group cannot be told from an empty one,
+  it is NULL and its interval is the whole range.
+- An interval contains the noise-free value at least about 95% of the time. For counts and sums it is computed from
+  the noise distribution. For everything else it is simulated with a seed from the totals, so a result reads the same each time.
+- Intervals tend to be wider than needed for quantiles, for extremes and spreads over cells, for aggregates of small groups'
+  means and ratios, and where noise can change a comparison or an order. An end is infinite (`null` in JSON) if nothing bounds
+  it, as for a divisor that may be near 0.
+- A number that is cast to text keeps its interval. Other noised text has none, and the result says so. Ranks by a noised value have none. Rows that `HAVING` or `LIMIT` selected for being large tend to be
+  overestimates, so their intervals widen with the number of rows that noise could have selected instead.
+- If a cut-off is detected, each end that it can pass is infinite, or the limit of a proportion. A count keeps its lower end.
+
+Otherwise intervals cover noise and the width of a quantile's bin. They do not cover sampling error. What K, clamping and
+the join limit cut off is in the result's cut-off counts. `riverbend request dry-run` shows how much K and clamping cut off on synthetic
+data.

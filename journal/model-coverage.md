@@ -136,3 +136,82 @@ A case is one row of an estimator in one cohort and setting.
 | poisson skewed | 15,000 | 8 | 100.0% | 0.0% | 2, 100.0% |
 | poisson skewed | 40,000 | 289 | 92.4% | 1.7% | 272, 79.8% (fails) |
 | poisson skewed | 100,000 | 388 | 94.1% | 2.6% | 393, 93.9% |
+
+## The benchmark's figures in release 0.6
+
+With 6 covariates and 12 hospitals, `python -m benchmarks.models --fits 400 --seed 1` gives the following. Each cell has the share of fits with an
+estimate, their median distance from the fit on the pooled rows in its standard errors, and their intervals' coverage. The Gaussian
+epsilon is 1% of a year's [`zcdp` budget](../docs/privacy.md#budget).
+
+| Family | Gaussian at 0.1476; 50,000 patients | 250,000 | Laplace at 1; 50,000 patients | 250,000 |
+|---|--:|--:|--:|--:|
+| Linear | 100%; 3.4; 95.2% | 100%; 1.5; 94.8% | 100%; 4.8; 96.6% | 100%; 2.5; 94.8% |
+| Logistic | 100%; 1.5; 95.2% | 100%; 0.6; 94.3% | 97%; 1.9; 96.5% | 100%; 0.7; 94.9% |
+| Poisson | 100%; 3.1; 96.8% | 100%; 1.4; 95.6% | 57%; 4.5; 98.4% | 100%; 2.6; 95.7% |
+| Cox | 99%; 1.5; 98.9% | 100%; 0.6; 96.4% | 43%; 3.4; 99.5% | 99%; 1.1; 97.2% |
+
+At a huge epsilon, the tests require coefficients within 0.002 standard errors of statsmodels, and for Cox within 0.1 of lifelines.
+
+A fit stops after its first round, which takes a tenth of its epsilon by default, if that shows under a fifth of the stated minimum. It then counts as a run.
+Noise lets about one hopeless logistic fit in three go on, and stops under 1% of the fits that have the minimum. `stop_early = false` in `[model]` runs every round.
+
+### Measured coverage
+
+`python -m benchmarks.coverage` draws 400 cohorts for each case, with Laplace noise. Each cell has the least and the greatest share of the intervals that covered the population's value,
+over four periods of a curve or over the characteristics.
+
+| Case | 20,000 patients, 3 hospitals, epsilon 20 | 10,000, 3, epsilon 1 | 30,000, 12, epsilon 0.1 |
+|---|--:|--:|--:|
+| Survival, also with delayed entry | 94.8 to 100% | 95.8 to 100% | 96.8 to 100% |
+| Cumulative incidence | 97.2 to 99.5% | 96.2 to 99.8% | 95.5 to 99% |
+| Rates of repeated and of early events | 95.5 to 96.5% | 95.8 to 98.2% | 96.8% |
+| Standardized differences | 92.2 to 97% | 94 to 96.5% | 94 to 98.5% |
+| Deviations | 100% | 98.2 to 100% | 96.2 to 97.2% |
+
+The 92.2% is chance: with `--trials 3000 --seed 1`, that case covered 94.9%. All intervals were finite, except those of the standardized difference of a skewed mean whose deviation noise hides: 57% of them at epsilon 1, and 95% at 0.1.
+
+## What the estimators refuse in release 0.6
+
+- The rows that an estimator adds up or compares must be distinct cells of one `GROUP BY`. Name in `by` any key that separates the totals
+  of a `ROLLUP`, the branches of a `UNION ALL`, or the copies that a join makes. Only for rates may a patient be in several compared groups.
+  To combine cells by a computed key such as `band >= 60`, select it beside them without `GROUP BY`, and the estimator adds them up.
+- Rows that `HAVING`, `LIMIT` or another condition selects by noised values are refused, since that biases every estimate.
+- SQL that an estimator refuses is still a valid request, and its result stays readable. `request check` names the counts that no estimator accepts, and warns of selected rows.
+  To get any other refusal before a charge, call the estimator on `rika.dry_run(file)`, without `by_hospital`.
+- A rate is never negative. An estimate is `None` if noise hides its denominator. If noise nearly hides it, the estimate of a rate tends to be too low. The interval allows for this, so report the interval, whose upper limit can be infinite. It does not allow for an estimate that under 1% of runs would show.
+
+
+## The checks and approximations of a life table in release 0.6
+
+If the times are dates, Riverbend tests this on synthetic rows: without the rows after the first day of any quarter, the same patients must have started by then. It refuses a request whose later rows remove a fifth
+  of them. `request check` and `request submit` warn if they change 2%, also by adding patients or changing groups. A condition that few synthetic patients meet [goes unnoticed](../docs/known-issues.md#answers).
+- Without noise, the estimates equal those of lifelines for the times `days // period_days`. A patient thus counts as at risk for the whole period in which she is censored,
+  which raises survival: five-year curves in periods of 90 days were 0.001 to 0.015 too high. The intervals allow for any day within it. Shorter periods reduce that part of their width, and add noise.
+- A curve ends where noise hides the number at risk. If noise nearly hides it, survival tends to be too high, within its interval.
+  With under ten patients at risk, a late point [can be too high beyond its interval](../docs/known-issues.md#answers).
+- With `entry`, the intervals allow for unobserved events in the smallest early risk set. If that is small, a later `from_period` narrows them.
+- Notices count the patients who were never at risk, and those who have neither an event nor an end. The intervals allow for any follow-up of the latter.
+
+## Rates in release 0.6
+
+- `[bounds]` gives the most that one row can have of each, unless that follows from the schema. Noise grows in proportion, and a larger value is [cut off](../docs/sql.md#cut-off-counts).
+  The interval [allows for that](../docs/studies.md#tables), so it can reach twice the rate. The example caps both columns in its SQL, which needs no allowance:
+  it estimates the rate of each patient's first 30 stays.
+- With several rows per patient, such as one for each year, select `patient_id` and set `max_rows_per_patient`.
+- The interval has a sandwich variance, which allows for events that cluster in some patients, and is never narrower than a Poisson interval.
+  For that, a sixth of the epsilon releases `events_squared`, `event_years` and `years_squared`, the sums of the products of each patient's totals.
+
+
+## The figures of adjusted comparisons in release 0.6
+
+`python -m benchmarks.comparisons` draws 400 confounded cohorts for each case, with 12 hospitals, 5 coefficients and 3 outcomes. The Gaussian epsilon is 1% of a year's [`zcdp` budget](../docs/privacy.md#budget).
+
+| Patients; noise | With an estimate | Coverage of effects and means | Of balance | Margin of a risk difference, for risks of 0.30 and 0.37 |
+|---|--:|--:|--:|--:|
+| 3,000; almost none | 100% | 95.2 to 98.8% | 91.8 to 97.5% | 0.042 |
+| 50,000; Gaussian at 0.1476 | 100% | 93.0 to 97.5% | 93.5 to 96.2% | 0.044 |
+| 250,000; Gaussian at 0.1476 | 100% | 94.8 to 97.5% | 93.2 to 96.8% | 0.009 |
+| 100,000; Laplace at 1 | 99% | 96.0 to 99.2% | 92.2 to 96.2% | 0.057 |
+| 250,000; Laplace at 1 | 100% | 95.2 to 97.5% | 94.2 to 97.2% | 0.012 |
+
+Noise hid a risk of about 2% in two thirds of the trials of the second and fourth case, so its ratio had no upper limit. At least 98% of every other figure's intervals were finite.

@@ -104,3 +104,40 @@ Each interval inverts a score test whose variance is sampling error plus noise, 
 without sampling error. Comparisons recover variances from those limits, and their p-values invert the interval. Over 2,000 datasets in each
 of two regimes (`pytest tests/inference/test_estimator_coverage.py --noise-regime noisy`), coverage was 94.0 to 96.1%, and null tests
 rejected 3.9 to 5.9%.
+
+## The privacy argument in release 0.6
+
+Each round of a [model's fit](../docs/studies.md#regression) is an ordinary run. Every hospital derives its SQL from the approved request.
+It releases sums of each patient's residual and weight times her covariates, and a few counts. A linear or Poisson model adds such sums of her squared residual.
+A Cox model adds sums by the period in which her follow-up ends, and with delayed entry by that in which it starts.
+The periods' edges are parameters too. Whatever their values or order, a patient is in one period of each.
+A [comparison](../docs/studies.md#adjusted-comparisons) adds sums for each of its two groups. Their outcomes are 0 in every round but the last, which has two thirds of the cost.
+
+- **Sensitivity does not depend on the coefficients.** A patient has at most one row in each sum, and adds an integer that the engine
+  clamps to a fixed range, as in step 3 above. An overflow or a division by zero adds 0. Chosen coefficients can select a few patients
+  by the model's columns, as any parameter can, but the noise still covers each of them.
+- **A fit costs its epsilon.** With R rounds, the last has half of the cost, the one before it 1/R, and each other 1/(2R). A linear model's two rounds have 10% and 90%. That is a share of
+  epsilon for Laplace noise, and of rho for Gaussian noise. Both compose when a round depends on earlier results.
+- **No round is answered twice.** The signed fit id and round number determine the run's id, which has one debit. A later round has a second id
+  for its retry, and a hospital debits one of the two only if the other has no debit or a refunded one. Round 1 counts toward `max_runs`, and a hospital debits a later round only if it has debited the one before. `audit verify` checks these rules and the shares.
+
+## Approximations in release 0.6
+
+Where the released values show that one of the following can move the estimate, the intervals widen. If its effect is large, the fit
+gives no estimate, and its `failure` says what to change. An effect on so few patients that noise hides it cannot be detected.
+
+- A Cox model stops following a patient once a limit of events is expected of her. Likewise, a Poisson model limits the amount by which
+  a count can fall short of its prediction. That limit rises from round to round while predictions exceed it, which adds noise.
+  A cohort in which most patients have the event therefore needs more epsilon than `request check` states, and its intervals are wider than needed.
+- If noise nearly hides the information on a term, its interval and those of correlated terms are several times wider, because the fits that give an estimate
+  are those in which noise has shrunk it. Report the interval, or fit again with narrower bounds.
+  That of a strongly correlated term [still covers only about 90%](../docs/known-issues.md#answers).
+- If noise could explain all events of a level, or all its non-events in a logistic model, one end of its interval is infinite,
+  so a ratio's is 0 or infinite. A notice names the term. Report that interval, because the estimate is biased toward no effect
+  and its standard error does not describe it. The same holds for a numeric term whose events can all be at one of its bounds.
+- A linear model's standard errors are never below those of a constant variance. They are larger than needed if noise hides the squared residuals, as in a cohort of a few thousand.
+- The outcome of a linear or Poisson model is clamped to its bounds. To model the clamped value, clamp it in `sql`.
+- A Cox model's baseline hazard is constant in each of 32 periods, whose edges move to the events of the earlier rounds.
+  Tight clusters of events, or an upper bound far above the follow-up, can need more `rounds`.
+- If the time has an integer type, or the rounds prove that its values are whole, ties are handled by Efron's method. Give other tied times in a unit that makes them consecutive
+  integers, such as `days // 90` for quarters.

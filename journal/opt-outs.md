@@ -38,3 +38,18 @@ These are CPU seconds of a dry run over 2 million synthetic rows from CSV, on tw
 | Text | 2.84, 2.79, 3.49 | 3.01, 4.01, 2.46 |
 
 The first version prepared the list with `np.unique`, and a plain sort removed nearly all of its cost. The sums differ by -3% and +4%, which is within the noise. Turning a million lines into tokens takes about 2 s.
+
+## The rules in release 0.6
+
+This adds the patients to the dataset's list, and every later import leaves their rows out of all tables before it uploads anything. It cannot be undone.
+The published rows stay as they are, and `group status` warns until the next import. That import says how many listed patients it found. The check for a shrinking table counts their rows too, so it does not show whether they were present. Released results and catalogs stay.
+Each use of the command also ends [reuse after an import](../docs/reuse-and-pacing.md#reuse-after-an-import), so run it weekly rather than before every nightly load.
+With several datasets, each has its own list, which `--dataset` selects, also before its first import.
+
+The file has one identifier per line, as the import stores it after any `[values]` of a mapping, and no header. A spelling that [may be the same patient](../docs/import.md#invalid-rows) matches,
+such as `007` for `7`. An identifier with a space or a delimiter needs double quotes. Unclear lines such as `'1'`, `+1` or `1.10` are refused; if the
+dataset stores exactly such a text, write it as `="1.10"`. A list holds up to 20 million patients.
+
+The replicas store a keyed token of each identifier, and the key. So someone with a replica's disk or a backup can test a guessed identifier, but cannot read the list.
+The hub learns only when the command was run for a dataset, and not whether it added anyone. So **keep your own copy** of the list. After a restore or a rollback of the whole hospital, imports are refused until you give that copy with `--complete-list`.
+If the hub is unreachable, the command fails, and the exclusion may or may not apply. A power loss or a restore can then undo it, so you must repeat the command. Give the list again if the hospital and the hub were both restored.

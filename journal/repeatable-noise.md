@@ -52,3 +52,23 @@ Debits carried the snapshot id, an unsalted hash of the rows, to the hub. Removi
 A first attempt added the salt to the existing entry with `omit_defaults`. msgspec ignores that for array-like structs, so
 a replica that replayed a 0.1 command computed another chain hash. The stored release's test caught it, and the salted
 entry is a type of its own.
+
+## The inputs of the noise key in release 0.6
+
+The samplers, in [`privacy/sampler.py`](../src/riverbend/privacy/sampler.py), are exact and use only integers.
+`test_noise.py` and `test_gaussian_noise.py` in `tests/privacy` compare their distributions with OpenDP's. Noise cannot be disabled.
+
+Their random bits are a ChaCha20 stream. HKDF-SHA256 derives the key, and the salt of the partial's commitment, from:
+
+| Input | Covers | Kept in |
+|---|---|---|
+| The hospital's secret | Unpredictability | The hospital's replicated state and its backups, so protect those |
+| The run document | The code, parameters and epsilon | |
+| The mechanism and the draw's epsilon | The scale, since a run can need another refinement after a restore | |
+| A digest of the rows | The data | The snapshot alone |
+| A hash of the sources, the library versions and the rounding of `exp`, `ln` and `pow` | The engine and the sampler | |
+
+So a job that is repeated on another replica, or after a crash or a restore, gives the same value, and there is nothing
+to average. If any input differs, the noise is independent: the same noise never meets two different exact values, or two scales.
+
+No hash of the rows leaves for the hub. A debit names the publication of its snapshot by a random id.

@@ -30,3 +30,15 @@ after a restore, one can be the only copy of an import that the recovery is abou
 **The largest patient.** `patient_row_limit` is optional, and is not encoded when absent. A default of 100,000 in the field would have
 been simpler, but `None` keeps "absent" explicit, so old schemas keep their bytes and hashes. A nightly `--schema visits` would have lowered an
 existing dataset's limit to 16,384 and could then fail, so a shipped schema takes the dataset's current limit.
+
+## The states of a snapshot in release 0.6
+
+| State | Meaning |
+|---|---|
+| `current` | Runs on the listed datasets use it. |
+| `replaced` | The replica deletes it at `deletes_at`, which is empty while the replica catches up. |
+| `unpublished` | It was uploaded but not published, or a restore lost its publication. It can be published for an hour, and the replica deletes it at `deletes_at`, 10 minutes later. It stays while a restore has left a dataset to be imported again. `dataset import` deletes its own if it fails or is interrupted before it asks for the publication. An upload or a fetch that lacks space deletes an idle one that was never published, unless a publication of it was tried within 10 minutes or before a restart. |
+| `incomplete` | An upload or a fetch has not finished. The replica deletes it after 10 minutes without progress, at its next start, or when another upload needs its space. |
+| `unreachable` | The replica did not answer or has no contact with its leader. It may hold any snapshot. |
+
+Each replica also receives and verifies rows that it already has, so that an import's duration does not show whether a row changed. It deletes that unlisted second copy after 10 minutes.

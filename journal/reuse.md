@@ -53,3 +53,30 @@ After a double loss, a repeated takeover counts beside its source. In that histo
 - A zero debit at first passed every limit. But a cap of 0 is how a data owner stops one researcher, so that now stops free runs too.
 - Under zCDP, the charge of a cost of 0 is not 0 once the budget is exhausted, so a zero debit bypasses that formula.
 - Random faults reached no restore between a zero debit's receipt and its envelope in 150 seeds. `tests/simulation/test_reuse_scenarios.py` scripts it.
+
+## The privacy argument in release 0.6
+
+Everything that a hospital releases is a function of its draws. Each draw is charged once at its own cost, and has its own noise key. Sending
+a charged draw again is post-processing. Which draws are reused, and the new draw's cost, follow from the ledger and the run, and never from
+a value. So a year is an adaptive sequence of draws, which the [accountant](../docs/privacy.md#budget) bounds.
+
+The client weights Gaussian draws by their rho. The mean has the variance of one draw at the total rho, plus that of rounding it to an
+integer. For a table of over 62,500 values, the hospital takes that mean of the reused draws, which rounds once more. `result.draws` names each draw and its cost. Results that share a draw have correlated errors.
+
+A client that [refines to a margin](../docs/accuracy.md) chooses each epsilon from public values and released results. No hospital derives a cost from its rows.
+
+[Reuse](../docs/reuse-and-pacing.md) adds no privacy loss to what the ledger counts:
+
+- **Every draw that leaves has one charge.** A partial repeats only the draws of settled debits, which can never be refunded. A run that takes over
+  a reserved draw takes its charge in the same ledger entry, and neither debit can then be refunded. So every partial, to any researcher or to
+  the hub, is a function of draws that count as spent or reserved. Repeating one in a later year is post-processing too.
+- **No choice depends on a patient.** A hit follows from the code, the parameters, the software version, the random id of the import and the
+  states of earlier debits. Neither the rows nor any value is compared, so charges, sizes and waits show nothing about the data.
+- **A retry cannot change the draws.** The debit fixes which draws are reused, and the epsilon of a new one. After a restore, the hospital
+  sends a partial with the same commitment, or none.
+
+A zero charge does show that somebody has asked the same question, and the partial names that run's id. That is why values cross between
+researchers or requests only if both requests are `shared`. A shared request can also get values that are more precise than its own epsilon,
+if another shared request with the same code has paid for them.
+
+Pacing only refuses runs, so the guarantee does not depend on it or on any clock.

@@ -34,3 +34,13 @@ That left a forgery open for every chosen key, and the clocks disagreed too. The
 the count and hash of the list that its client had. Both objections to a field were weak. A repetition can already differ in its
 deadline: the hub compares only the question, and returns the first signed run. And a stale list only makes the check as weak as
 it was, since a wholly dishonest hub would not have sent a newer one. Runs of version 2 are still checked by their generated key.
+
+## How clients learn of a revocation in release 0.6
+
+Clients and hospitals ask two replicas for the list when they connect, and every few seconds while they call. If the second
+gives no answer on connecting, they ask a third. They keep the list beside their certificate as `NAME.crl`, and
+refuse a revoked node from then on. A client that reaches only
+revoked nodes cannot learn of their revocation: copy `revocations.crl` to that name.
+
+A client also refuses a partial whose signer's revocation was published before the run started, so publish a list at once.
+Earlier results stay readable, whatever the clocks: two of the profile's hub replicas confirm a revoked signer's partial.

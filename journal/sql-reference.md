@@ -36,3 +36,38 @@ structure has one row per patient.
 
 A large patient makes a quadratic join slow, which depends on the data like run time in general.
 [The design review](design-review.md) bounds the rows that such a join holds.
+
+## Rare cases of the dialect in release 0.6
+
+The bound applies to each aggregate separately. A row that `FILTER`, `COUNT_IF` or a NULL argument keeps out
+of an aggregate does not count toward it; a zero does. Aggregates of one `SELECT` that meet in an expression,
+such as a ratio, keep the same rows instead, chosen among those that enter any of them. So **compute ratios in
+the SQL**: with a bound of 3, a patient with 3 readmissions in 30 stays adds 3 to both of two separate counts.
+A new request with such a part and its total is refused if the bound would more than double their quotient on synthetic rows.
+A ratio of two `SELECT`s keeps the same rows too, if their rows differ only by filters that follow all joins, windows and `DISTINCT`.
+Such a filter can have subqueries, or be a `LEFT JOIN` that keeps the unmatched rows. Otherwise the ratio is refused if the bound can cut off both sides.
+
+Values are summed in fixed point: exactly for integers and decimals, and to 6 decimal places for
+doubles, or to 6 digits of a range below 1. Decimal places are dropped if the range would otherwise exceed
+2^30 units, or, except for a quantile, 2^36 units when multiplied by the rows per patient. A sum then has a
+[cut-off count](../docs/sql.md#cut-off-counts), as does a sum of doubles that can be within 25 units of 0. The interval of any other aggregate includes its rounding.
+A quantile of a range over 2^30 needs declared bounds.
+
+An entry of `[keys]`, `[bounds]` or `[parameters]` that the SQL does not use is refused. So is one that names both an output column
+and an input column with other values, as `total_cost` does in `SUM(total_cost / 1000) AS total_cost, AVG(total_cost)`.
+
+| Overflow, a failed cast, division by zero, NaN, infinity | NULL. No value in a row can raise an error. A literal infinity or NaN, as in `DATE 'infinity'`, is refused, and so is a literal or parameter that is no valid date |
+| A quoted fraction in arithmetic, as in `x + '0.5'` | Refused |
+| Texts in literals, keys and parameters | Converted to Unicode's form NFC, like imported texts |
+| `%z` and `%Z` in `strptime` | Refused |
+| NULL as the options of a regular expression | The result is NULL |
+| Integer or decimal arithmetic whose public range exceeds 64 bits | Refused; cast to `DOUBLE`. One patient's counts and sums are checked for 4,096 rows at the end of their range. What further rows take past 64 bits keeps 15 digits; where that is possible, its remainder, text and distinct count are refused. A value without a range, such as parsed text, has that of the type that its cast names, so a `BIGINT` of it cannot enter a sum, difference or product |
+| Integers and decimals | 64 bits, whatever width `CAST` names; `TRY_CAST` gives NULL outside that width. -2^63 is an overflow. Past 9 decimal places, a double |
+| A position or length beyond 32 bits in `left`, `right` or `substring` | NULL |
+| `FLOAT` and `REAL` | Refused on patients' rows. Over cells and in constant tables, 64 bits like `DOUBLE` |
+| Negative zero | As text, `0.0` |
+| A `LIKE` pattern that ends with its `ESCAPE` character | Refused, also as a parameter's value |
+| Timestamps | None: a date plus an interval, and `date_trunc`, are dates. Intervals are whole days or months. Import drops the time of day, so differences in hours, minutes or seconds, times in literals and formats, and `epoch` unless divided by 86,400 or more, are refused |
+| One patient's sum, mean or variance of doubles | Each term is rounded to 11 digits of its range; past a range of 500,000, to 11 decimal places. NULL past 2e55. With `GROUP BY`, a variance keeps at least 5 digits. In a window or a correlated subquery, its terms are rounded to 18 digits of their range |
+| `median` and `quantile_cont` of decimals | Across patients or cells, a double with more decimal places. For one patient, truncated to the argument's places, where DuckDB's own rounding can differ by one unit |
+| Empty groups | Present in the result, but [not in aggregates over it](../docs/sql.md#over-the-cells). A noised count can be negative; a mean is NULL if its count is within its noise |

@@ -71,3 +71,26 @@ Class attributes with the three stored types would miss the structs inside comma
 The stored logs and 400 further ones of each state machine of 168bdbac give equal bytes, and so do the 320 conversions of the stored logs before and after the change.
 
 Earlier rounds stored the archive of the unpublished release, and rewrote it with each change of format. The tests now record it on each run until the changelog drops "(unreleased)".
+
+## The tables' versions in release 0.6
+
+### State migrations
+
+Only `migrations/` creates or alters the tables of a replicated state. `hub_schema.py` and `owner_schema.py` define the current ones.
+
+The first log entry of every leader is a `Migrate` command with its release's format version. The entries before a group's first
+one apply to the state machines of 0.3, which are frozen in `migrations/format3/` and also read versions 1 and 2. The entries after a
+`Migrate` of version 4 or 5 apply to those of 0.4 or 0.5, in `migrations/format4/` and `migrations/format5/`. At an entry with a higher version than its tables have, every
+replica converts them, in the same transaction as the entry itself. A hospital of 0.1 to 0.3 whose ledger must first be compared with the
+hub's receipts converts at a second `Migrate`.
+
+| Name in `settings` | Meaning |
+|---|---|
+| `format_version` | The newest version that has opened the database. An earlier release refuses it. |
+| `table_version` | The version of the tables, or 0 before a new group's first entry |
+
+The hub keeps earlier receipts and archives as they are. A hospital keeps its ledger records of 0.1 to 0.3, and restates their effect
+after a `CheckpointEntry`. A ledger of 0.4 continues unchanged.
+
+Version 5 adds the hub's tables `model_requests` and `reserved_runs`. A hospital's copy of a request that it has voted against can have an `outcome`, which is no ledger record.
+Version 6 keeps each hospital's part of a run at the hub as one encoded `Delivery`. Earlier records of runs are converted when they are read.

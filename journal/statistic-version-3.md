@@ -27,3 +27,34 @@ planned, so that researchers see one reason whichever came first.
 The cost is in reading. Without the old compiler, the review of a declined request has numbered labels
 in place of derived ones, and every stored result of 0.2 has the notice on its rules.
 `tests/formats/test_statistic_versions.py` checks which of 201 statistics of 0.3 keep their release.
+
+## What each version of a statistic added, up to version 5
+
+### Release specification and DuckDB cache
+
+The release specification (`model/release.py`) is part of the request document and has that
+document's version. It fixes the order of a partial's integers: by cell table, component, cell and
+histogram bin. An owner compiles the SQL itself and requires a specification that is equal apart from the internal names of its columns.
+A statistic's `version` is 5 in a new request, 4 in one of 0.4, 3 in one of 0.3, 2 in one of 0.2, and absent in one of 0.1. All of them
+stay readable, but [not all of them run](../docs/requests.md#requests-of-earlier-releases).
+The fields for `noise`, `step`, `[weights]`, `[model]` and `max_row_norm` are encoded only if a request has those keys.
+So are a model's `runs_all_rounds`, for `stop_early = false`, and `analysis`, which holds `[survival]` or `[rate]`, with that name in its field `section`.
+A `[comparison]` is a logistic model with the field `outcomes`.
+A Cox model of version 5 has `has_whole_times` if its time is integral. A linear or Poisson model of version 4 has one sum of squares in a round, and one of
+version 5 has one for each sum of its information matrix. A linear model has one round in version 4, and two in version 5.
+A model of version 5 rounds a column before it compares it with decimal levels, and one of version 4 does not.
+A release of version 4 or 5 with declared keys has `truncated_keys`, which the log-rank test reads.
+
+In version 5, `column_ranges` can also list the columns of a union's branches.
+A release of version 4 or 5 has `assumed_term_ranges` if its SQL does not prove the range of a running sum or product of quotients.
+A request of version 4 or 5 has `has_unmatched_values` if a listed parameter value matches no code. Clients then check each of its runs.
+A request of 0.5 can have `redundant_tests` and `limited_keys`, which nothing reads any more.
+
+`SNAPSHOT_ID.v2.duckdb`, next to a snapshot's directory, is an optional DuckDB copy of its rows for
+the reference executor. Only benchmarks and tests write it. The version is in its name. It holds raw rows,
+and can be deleted at any time.
+
+### Request files
+
+A [request file](../docs/requests.md) is read once, by its author's client. What is stored and sent is the
+request document, which carries the version. An optional key that is absent, false or empty is not encoded, unless 0.3 had it.

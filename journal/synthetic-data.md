@@ -32,3 +32,13 @@ stay in the calling process, where 100 rows take 25 ms after the first call.
 **Cost.** One segment of 8 million rows took 8.4 s of CPU time on a shared machine (1.05 microseconds per
 row): 2.9 s to generate, 1.5 s to encode, 4.0 s to reorder, index, hash and write. It peaked at 740 MB and
 takes 35.4 bytes per row on disk. That is well within the budget, so we wrote no C for it.
+
+## The generated data in release 0.6
+
+Columns of the default schema come from a hospital model: a median of 5 visits per patient with a long
+tail, 2,000 diagnosis and 500 procedure codes, recurring chronic conditions, readmissions, deaths, and
+measurements and costs that follow age, diagnosis and visit type. The 236 common diagnoses have ICD-10-CM
+codes; the rare ones only have their form. All rates are invented, and support no medical conclusion.
+The tables of `omop` come from the same model: drugs and results follow the diagnoses, eras merge events within 30 days, and every event lies
+within its patient's life and observation period. With several tables, `row_count` is that of all together,
+and `table="person"` chooses one. Other columns are drawn from their public domain. Each `variant` has other frequencies and rates.

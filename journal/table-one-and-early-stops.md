@@ -34,3 +34,11 @@ The first round is too noisy to prove that a fit is hopeless, and its weights ar
 **Decision.** A fit stops if the count is under a fifth of the minimum, and 2.5 deviations under the minimum. By the normal approximation, that stops 99.7% of the Cox and Poisson fits with almost no events,
 and 65% of such logistic fits. It stops 0.6% of the logistic fits that have the minimum. It also stops most fits at a tenth of the minimum, of which about half would have given a wide interval.
 `stop_early = false` is for those. It is a key of the request, and not an argument of the call, so that reading a fit again needs nothing but its runs.
+
+## Table 1 in release 0.6
+
+`deviation` and `standardized_difference` have their limits in columns that end in `_low` and `_high`. Judge balance by those limits. A notice names each characteristic
+whose difference passes the customary 0.1 although its interval also has smaller values.
+
+The interval of a deviation holds for any distribution within the `[bounds]`, so it is usually wider than needed. If noise hides a deviation, it and its standardized difference are `None`,
+and the interval of that difference can be infinite. Narrow the bounds, or describe the characteristic by a proportion, such as the share over 65. A dry run shows which case applies.

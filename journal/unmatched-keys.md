@@ -23,3 +23,15 @@ The check binds the SQL again in the client, for a new request and before a run 
 
 **Not detected.** A misspelled value of a column of free text, and values that are possible but
 are not the intended bins, such as `age` with `step = 10`.
+
+## The refusals in release 0.6
+
+A double, such as `floor(x / 0.2) * 0.2`, matches a declared value in 12 digits of the largest one.
+
+An entry applies to every aggregating `SELECT` that has an output column of its name, and to no other column of such a `SELECT`.
+After `age // 10 * 10 AS age`, `GROUP BY age` means the table's column, so an entry `age` is refused; write `GROUP BY 1`.
+It is also refused if a later `SELECT` computes that column from the cells, either with `GROUP BY` or as bands that the entry could list. A column that has another type than the key, or only labels it, as
+`coalesce(sex, 'Total') AS sex` does, may keep the key's name. So may `trim(code)`, and `upper(code)` if the schema admits the listed codes in no other case. The entry then lists the key's values, without the label.
+A request is also refused if it lists a value that the key never has in place of one that it has, such as weeks from a Wednesday or
+month ends from 30 April. The message names the values to declare. A text must have the format that the SQL writes, so `'2020-1'` is refused for
+`strftime(day, '%Y-%m')`. The values of a column without `values` or a `pattern` are private, so no check can find a misspelled one.
