@@ -88,3 +88,11 @@ A fit's unpaid rounds count as *holds*, as does an interrupted run. A hold ends 
 
 If a result has over 16 kB, the client that submitted the run gets each partial once it is accepted, so that TCP has little left to transfer
 with the closure. It opens none of them before then.
+
+## What a researcher sees in release 0.6
+
+No vote foresees a scan that fails or needs a longer deadline. A fit needs the price of all its rounds, and each step of a [margin](../docs/accuracy.md) is a run. A stored answer stays free, and a refinement needs only its increment to fit.
+
+A run that fits only without earlier open runs waits for their answers, and its deadline starts afterward. After its deadline plus 15 s of waiting, the call raises `OverloadedError`.
+A silent hospital delays the start by about 2 s, once. It keeps its deadline, and is named and uncharged if it misses that.
+The others can still pay for an incomplete result if a hospital fails, revokes or lowers a limit after the start. Repeating that run with reuse charges only that hospital.

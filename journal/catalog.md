@@ -99,3 +99,17 @@ and hospitals return them to a restored hub.
 A refresh is served once more than half of the network's hospitals, or all that the request names, have stored its key. That usually takes milliseconds. While too many
 are down, `is_published` is false and queries get the earlier cells, since a restore of the hub could lose the refresh. If the hub is restored in that state,
 either may have been served last, so a query raises `UnavailableError` until enough hospitals have the key.
+
+## Keys without cells, and exclusions, in release 0.6
+
+A condition on a key that no cell passes is refused, such as `condition LIKE 'E11.%'` or `age_band >= 90`. A declared key can also lack cells for
+values that occur, as `condition` does for the external causes. A total, share or ranking across such a key has a notice, and its interval is open, unless
+the condition passes only values that have cells, as `=`, `IN` and `condition LIKE 'E11%'` do. The catalog's author avoids that by filtering the rows to the declared values.
+
+| A hospital is excluded as | Cause |
+|---|---|
+| `revoked`, `removed` | It has revoked the catalog, or left the network. |
+| `unknown` | It has not reconnected since a power loss or restore of the hub, so it may have revoked. Or [it and the hub both lost records](../docs/data-owners.md#after-a-long-outage-or-a-loss), and it has not approved the catalog again. |
+| `not_asked` | The catalog's latest run named only other datasets. |
+| `restored` | It and the hub have both lost its partial. The author's next read or refresh brings its cells back. |
+| Another [reason](../docs/researchers.md#exclusion-reasons) | It did not contribute to the catalog's latest run. |

@@ -60,6 +60,8 @@ option of that parameter, if the command line gave it. A value from a file keeps
 
 ## Repeated runs in release 0.6
 
+| Command | Effect |
+|---|---|
 | `run submit REQUEST_ID` | Runs, waits and prints the result. Options: `--param NAME=VALUE`, `--dataset`, `--epsilon`, [`--margin`, `--relative-margin`](../docs/accuracy.md), `--deadline`, `--idempotency-key`, `--no-wait`. |
 | `run wait ID` | Waits for a result. A [provisional result](../docs/hub.md#provisional-results) is shown meanwhile on stderr, as in `run submit`. With `--provisional`, it is the output and ends the wait. `--generation` selects one of two [results of a resumed run](../docs/researchers.md#if-the-hub-fails). |
 | `run resume ID` | Continues an interrupted run, and prints its result, or the fit of which it is a round, unless you pass `--no-wait`. No hospital is charged twice. |

@@ -65,3 +65,41 @@ on the heartbeat in place of their own timer, and pings only on connections in u
 On the final code, seeds 0 to 39,999 passed. They reached 223,842 elections, 108,924 lost disks, 33,848 snapshot installs,
 26,855 membership changes, 16,360 log truncations and 2.4 million acknowledged writes. The simulator models files as lists of
 records, so the real storage has its own crash tests. It does not vouch; scripted tests do.
+
+## The rule of recovery in release 0.6
+
+A restored backup looks like an ordinary crash, so a starting replica must prove that its disk is current.
+After each fsync it writes the record's digest to its **witness**, a file outside the data that is valid for one boot.
+
+| At start | State | Meaning |
+|---|---|---|
+| The log has the witnessed record | `active` | It resumes as a follower, as after a pause. |
+| There is no witness | `recovering` | The disk may be old. This is also the first start. |
+| The log lacks the witnessed record or the last membership change, a file is damaged, or the disk is empty and a candidate has entries | `stale` | It recovers, and its disk is known to be old. |
+
+Until it is active, a replica stores entries but serves no client and counts toward no majority. It draws a
+new nonce, and becomes active in one of three ways:
+
+1. **Rejoin.** The leader sees the nonce, appends an entry, and commits it on a majority of the group,
+   counting active replicas only. Once the replica has synced through that entry, the leader activates it.
+   That majority intersects every quorum that could use a vote or an acknowledgement that the replica forgot.
+2. **Unanimous election.** Without an active majority, a candidate needs the vote of every member, so its log
+   is at least as complete as each intact one. Fewer than a majority may be stale, and no voter may restart
+   between the pre-vote and the vote. Each voter waits 1.3 s after its start, and refuses while a voter that it does not know
+   has a more complete log. Each voter is active once it has synced the leader's first entry.
+3. **Vouching.** An operator declares the disk current with `riverbend node vouch`. The replica records this in
+   `vouch.log` and in its process log. The most complete log among the running voters is then elected, whichever
+   were vouched for, and whatever it lacks is lost. A replica that later returns with a more complete log exits and leaves
+   its data untouched, even if it does not know whether those entries were committed. If a voter with newer data fails
+   after a vouch, the group waits for it until the next vouch, which a waiting replica accepts too.
+
+A replica whose log ends before the membership in its `NAME.membership` campaigns among those members, and as leader appends them with its first entry.
+Vote messages carry that record, and each of its members whose log ends before it does the same. A machine that it omits gets no vote from that replica, even after a vouch.
+So one current file keeps the members through a restore, whatever the age of the backup. The hub refuses a vouch while a running majority, or every running voter, shows no loss, since an empty
+replacement for each absent voter then elects a leader, and voids no hospital's approvals.
+
+The last two start an **epoch**, a range of a million terms. Its number is the Unix time or else higher than the last one,
+and its first term is random. So a restored group does not reuse the terms of the history that it has lost. Every snapshot
+lists where each epoch starts. A replica with a committed entry of another epoch at that index exits in the same way, and its
+vote does not count. An epoch's terms also tell the state machine whether history is known to be lost: after a vouch, or if most
+disks were stale or came from `node restore`. Such a disk counts as `recovering` once an epoch that it voted for has a commit.

@@ -50,3 +50,17 @@ Ending it only if the list has grown would let a researcher read from a charge t
 - Publishing the current snapshot again, as `dataset confirm` does, gave rows that predate an exclusion list a later ledger position, so `reuse_days` applied to them. The log now compares the list's version when it applies a publication, which also orders it against a concurrent exclusion, and repeats the list's ledger entry after such a republication. Repeating it after every unchanged snapshot id was rejected: without a salt, that would show the hub that no patient had changed. The remaining disclosure is that a republication between an exclusion and the next import shows whether the list has grown, though not whether a listed patient was present.
 - A draw's age came from the leader's timestamp, so one clock that was ahead extended `reuse_days`. It now also counts from the committed day at the debit. Requiring only a non-negative age would have allowed the reuse again once the calendar reached the timestamp.
 - The shrink check compared row counts after exclusions, so a refused import showed that a listed patient was present, and kept her rows published. It now compares the counts before exclusions.
+
+## The types in release 0.6
+
+Each table is read from the table or view of its name in the user's `search_path`, or from the one that `--source-table` names. To filter, join or convert rows, create a view.
+Row-level security makes the import fail, since it could omit rows. All tables are read as of one moment, and `TRUNCATE` and `ALTER TABLE` wait meanwhile.
+Only the schema's columns are read, a large table over up to 8 connections and a view over one. They pass through Parquet files in `--work-directory`, to which the mapping and every check apply.
+
+| PostgreSQL type | Read as |
+|---|---|
+| `numeric`, `money` | A decimal, rounded to 18 places if the schema declares a number. `NaN` is NULL. |
+| `timestamp`, `timestamptz` | A local time, and an instant, which needs `--time-zone` |
+| `infinity`, `-infinity` of a date or time | 9999-12-31 and 0001-01-01, which `--null-value` can make NULL |
+| Arrays, ranges, composite types, `interval` | Refused |
+| Other than a number, `boolean` or `date`, such as `uuid` or an enum | Text |

@@ -186,3 +186,16 @@ Growth ran on 609 machines with 993 cores, one per node. Each p99 is the worst o
 | 40 | 1,000 | 1.5, 0.94 s | Not the hub, whose replicas used 3 CPU s; probably the largest hospitals' workers |
 | 100 | 2,500 | 2.2, 1.7 s | The hub's replicas approached saturation, at 3.6 CPU s |
 | 200 | 5,000 | 7.0, 6.2, 8.6 s; 15.0 s for the first burst after start-up | The hub's replicas, at 9 CPU s each |
+
+## Checking what hospitals send in another deployment
+
+To check what hospitals send as well, run the tap on the same machine before the nodes start, and set
+`proxy = "http://NODE@HOST:PORT"` in each hospital node's configuration. The tap decrypts with the keys in the
+cluster's directory.
+
+```
+.venv/bin/python -m tests.faults tap --cluster net --listen HOST:PORT --history tap.jsonl
+.venv/bin/python -m tests.faults check clients.jsonl tap.jsonl
+```
+
+`load` and `check` print counts and violations, and exit with status 1 on a violation or a stall.

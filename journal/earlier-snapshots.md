@@ -32,6 +32,8 @@ Above 524,288 rows, the thresholds for the number of segments are [secret](../do
 HMAC-SHA256 derives them from the hospital's noise secret and the dataset's name. The manifest of such an import also has a random `salt`, which changes only its id. `exclusion_version` identifies the [list of excluded patients](../docs/import.md#exclude-patients) that the import applied, and `source_row_counts` has each table's row count before that.
 From `importer_version` 5, the dictionary of an open text column has at least 256 entries, even if no row has some of them.
 
+| Arrays | Content |
+|---|---|
 | `NAME#base`, `#differences` | Instead, narrow: differences from a base, at half the width. Only earlier importers write it. |
 | `NAME#outlier_indexes`, `#outlier_codes` | The few rows and codes that do not fit a narrow array |
 | `NAME#valid` | A bitmap of the rows that are not NULL |

@@ -89,3 +89,26 @@ hospitals. The checker found no violation in 33 bursts, 17,513 runs and 204,723 
 | A full disk | A hub machine, and one of the busiest hospital |
 | A machine destroyed, and replaced by an empty one | The hub |
 | A fourth voter added | The hub |
+
+## The timeouts in release 0.6
+
+| Quantity | Value |
+|---|---|
+| Heartbeat interval | 0.25 s. An idle follower answers every other one. |
+| A voter that has got nothing else gets a keepalive after | 0.085 s |
+| A leader whose process or machine is silent is replaced after | 0.12 to 0.21 s: a follower probes it after 0.1 s of silence, and waits 0.11 s |
+| A leader that answers probes but sends no heartbeat is replaced after | 0.8 to 1.0 s |
+| First campaign after the leader's connection closes | 5 ms, plus 20 ms per member of lower name |
+| A leader without a reachable majority steps down after | 1.2 s |
+| Extension of these timeouts under load | 3 times the worst recent delay of a timer, keepalive or probe, at most 4 s, halving every 5 s |
+| A connection that does not answer a ping is dialed again after | 5 to 6 s, plus 1 s per MiB queued. A used connection is pinged each second, unless heartbeats show that it delivers. |
+
+Time during which the process itself did not run is not counted, and one isolated stall of over 1.2 s extends no timeout.
+A leader answers probes in a thread of its own, so a
+busy event loop does not look like a failure. Heartbeats have their own connection. A leader that is stopped with SIGTERM
+transfers leadership first.
+
+Slow disks cause no election, because the log is synced in another thread. During an election, the timeout counts from the
+sync of a replica's vote, and late votes still count.
+
+A replica accepts only node certificates of its own group, and takes the sender's name from the certificate.

@@ -39,3 +39,29 @@ Stop a machine that is too slow to catch up, or cannot write beside its certific
 
 A `group remove` that fails while it counts copies leaves the replica marked as leaving, which is also a change. New data then needs a
 majority of the other voters, and `group status` warns. Repeat the command, or cancel it with `group add` for that replica.
+
+## The rules of membership in release 0.6
+
+A new replica starts with `joining = true`. The leader replicates to it until it is active, and only then adds
+it, so a dead member can be replaced while it is down. A voter's addition commits only once a majority of the previous voters has it too.
+A fourth voter's addition is **provisional** until all three have it, or the missing one is removed. It votes meanwhile, and
+`group status` names the voter that is missing. A leader transfers leadership before it is removed. These are refused:
+
+- a fifth voter, or the removal of an earlier voter that has stored the addition, while the fourth is provisional;
+- a fourth voter while a running voter cannot write `NAME.membership`, which each does before the addition and after it;
+- a removal that would leave fewer than 3 voters, or no active majority;
+- a new replica that does not answer under its name within 6 s;
+- a change whose call started before another change, so that a delayed call cannot undo a later one.
+
+No log records such a refusal, so a client raises it only if every copy of its call was refused, and otherwise reports an unknown outcome.
+The addition of a current member commits the same members again, which cancels a removal that has begun or is still on its way.
+
+A removal first commits a membership in which the member is **leaving**. It still votes, but a new blob or dataset then needs a
+majority of the other voters. Their copies are counted next, and the member is removed only if the membership has not changed
+meanwhile. A blob or an import is confirmed only under the membership in which its copies were counted.
+
+A **learner** is a member that applies the log and serves proposals and reads, but never votes, leads or counts toward a
+majority. Only the hub has learners.
+
+The log says who is a member. A member's addresses are those that it announces when it connects, or else those in the local
+configuration, or else those in the log. A replacement may have the address of a dead member, and never answers or counts for it.

@@ -34,6 +34,8 @@ large, so the way to save CPU time is to make fewer commits and messages.
 
 ## Host names and idle connections in release 0.6
 
+| Case | Behaviour |
+|---|---|
 | A host name with several addresses | The next address is tried after a failure, after 0.25 s without a TCP connection, or after 1.5 s without a handshake. IPv6 and IPv4 alternate, and the address that last worked comes first. This also holds for a proxy's name. |
 | IPv6 | Write an address as `[2001:db8::1]:7400`. A node whose own address is a name listens on the first of its addresses that the machine has, IPv4 first. `listen_host = "::"` accepts both families. |
 | A firewall that drops idle connections | Both ends send TCP keepalives after 25 s. A connection that is dropped anyway is replaced about 3 s into the next call, or [5 to 6 s](../docs/consensus.md#failure-detection) between replicas. An import's upload continues on the new connection. |

@@ -59,3 +59,12 @@ Under load the balance is about one day's amount, and a tenth of what 200 days h
 So her charges of one day are capped at a fifth of the balance. Alone, she can still use the whole share, because the balance then grows to six days'
 amount. The cap has a floor of a fifth of the daily amount, or the runs of others would shut out a busy researcher late in the day. A refund does not
 lower her daily total, since the ledger does not record the committed day of a debit.
+
+## Days and clocks in release 0.6
+
+Days are UTC. A hospital commits a new day when the hub's clock and most of its own agree on it. Pacing is never more than a week ahead of what the
+hospital's uptime confirms, so longer downtime delays it for the rest of that year. Clocks that are set back delay it only until they are corrected. A request expires as soon as either the hub's clock or most of the
+hospital's have passed its last day.
+
+A paced run that a hospital could not pay is [refused for free](../docs/researchers.md#when-a-hospital-cannot-pay), with an epsilon that would fit.
+It waits if its debit could lower the paced limits below what an earlier open run needs.

@@ -49,3 +49,12 @@ deleted. At that commit, Python 3.12 for Windows under Debian's Wine 8 gave the 
 and intervals of Linux. `cryptography` needs `bcryptprimitives.dll`, which that Wine lacks, so TLS,
 the commands and the console have not run there. The next step is a run on real Windows and macOS.
 `cryptography` 51 has no wheel for Intel Macs.
+
+## The other files of a result directory in release 0.6
+
+`RUN_ID.accuracy` has the outcome of a relative margin. A `.fit` file, named by the request and by hashes of a fit's arguments and id,
+holds that id from before the first round until the fit's delivery. A `.binding` file, named by the id that an idempotency key's
+own run would have, holds the id of the earlier run that `--reuse` gave that key, and the fingerprint of the question. The hub has
+that binding too, as an uncharged run whose `is_check` is that id.
+`RUN_ID.open` shows that the hub has admitted a run. It is empty, unless a hospital had ever lost both copies of its ledger: it then has a SHA-256 digest of those losses.
+Every other file is `RBRESULT`, a 4-byte version, the SHA-256 of the rest, and a MessagePack value. A damaged file counts as absent.

@@ -131,3 +131,18 @@ A restored hub takes a hospital for a member until it learns of its removal. So 
 includes each hospital whose own removal, admission or first connection is not yet stored by enough hospitals, but only as one that lacks the change. If most hospitals are gone for good, the admin's
 commands therefore take effect but exit with 7, until the authority has revoked those hospitals with `--group`, and all others have stored the change. After a known loss they must be removed too, since they may have new keys. Otherwise a revoked hospital counts as absent until it is removed,
 since a restored hub may take its certificates. Hospitals store which memberships are uncertain, so a restore does not change that.
+
+## What a researcher sees in release 0.6
+
+A hospital that had answered sends the same values, and is not charged again. One whose answer the hub had not yet accepted
+declines if the request has since expired, or if its budget or a cap is now 0.
+
+After a restore, a resumed run has only the hospitals that had already sent their answer, because you may have read a result without
+the others. They are excluded as `hub_restored`, uncharged. [`run submit --retry-excluded`](../docs/reuse-and-pacing.md#reuse) adds them, and charges only them.
+That retry is a new run, so it needs one of the request's `max_runs`.
+
+If the hub and a hospital have both lost a run that your client had submitted, its idempotency key is refused with `ConflictError`, since the hospital may have
+answered it. Use a new key, or a new `fit_id` for a fit.
+
+If the hub had lost a result that nobody could return, and a hospital never learned whether its answer was in time, the resumed run can have other contributors. Once the first result
+returns, the hub keeps both, and each names the other. Your client goes on showing the one that it saw first.

@@ -76,3 +76,16 @@ A restored hub also forgets certificate revocations and removed hospitals. The p
 ## Related decisions
 
 - [Claims in flight during a restore](claims-in-flight.md)
+
+## Recovery in the architecture of release 0.6
+
+Apart from the [exceptions](../docs/guarantees.md#exceptions), every fact that a user has seen has a signed copy outside the group that produced it. A group that has lost its disks
+takes the union of the copies that it gets back, and concludes nothing from a copy that is missing.
+
+An owner's leader opens a numbered **session**, and the hub ignores reports of earlier ones. Each report carries a signed
+**receipt** with the new records of the hash-chained ledger, so the hub has a second copy of the whole ledger. After a power
+loss or a restore, the hospital compares the two before it answers, and adopts the hub's copy if its own is behind.
+[`owner/state/recovery.py`](../src/riverbend/owner/state/recovery.py) has those rules.
+
+In the other direction, hospitals and researchers [return ledgers, requests and closures](../docs/hub.md#recovery) to a restored hub.
+[Guarantees](../docs/guarantees.md#restores) says what users see in each case.

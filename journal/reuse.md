@@ -80,3 +80,9 @@ researchers or requests only if both requests are `shared`. A shared request can
 if another shared request with the same code has paid for them.
 
 Pacing only refuses runs, so the guarantee does not depend on it or on any clock.
+
+## Reserves and large tables in release 0.6
+
+A reserve at the run's epsilon goes to any equal run. A more precise one costs more than the run asks for, so it goes only to the same researcher and request.
+A result holds at most 16 million values, and each draw counts. Above 62,500 values a hospital sends the mean of its reused draws, so they count as one.
+A table of 250,000 values is therefore refined at the full price only if a run names over 32 datasets.

@@ -39,3 +39,9 @@ revocation. That admits nobody.
 
 `--keep-newest-key` is refused for a member with one recorded key. An unrecorded key could be the replaced one or the one in use,
 and only the clock had told them apart.
+
+## The format of the list in release 0.6
+
+| File | Content | Version field |
+|---|---|---|
+| `revocations.crl` | One or more PEM X.509 v2 revocation lists, whose union applies. An entry's optional subject key identifier is the revoked raw key. An entry with the extension 2.25.135856554613058141225500881787702901457 revokes every certificate of a subject whose issue number is below a limit. It is a UTF8String with a JSON object from `CN=name`, `O=group` or `CN=name,except=KEY` to that limit. The last form names the member's valid key in hexadecimal, and overrides lower limits of that form. A member's serial number is its issue number and 64 random bits. The issue number is a counter that starts at 2^63 and rises with each revocation. Release 0.3 used Unix nanoseconds, and the longer serial numbers of 0.1 and 0.2 count as 0. | X.509's own |

@@ -71,3 +71,11 @@ raised a reinstatement above a later, published revocation, so reinstatements ke
 - A login with the key of an existing session replaced that session, so `end-sessions` missed a lost laptop's certificate. The issuer now refuses such a key, and a client refuses a renewal under another name.
 - A restore of the issuer can lose sessions, so `end-sessions` prints at least the present time plus `certificate_seconds`.
 - `email_verified` of the user info was applied to another address in the ID token. It now applies only to the address of its own source.
+
+## Names after a restore of the issuer, in release 0.6
+
+A restore loses the names that were first used since the backup. So before the issuer gives out a name,
+it asks the hub, and refuses one under which another subject has signed a request, a run or a comment. A
+lost name without any is free until its researcher logs in again, and another subject with the same name
+claim would get its collaborations. To give a name to its rightful subject, or
+to admit a researcher while the hub cannot answer, use her claim `sub` at the provider:

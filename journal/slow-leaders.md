@@ -76,3 +76,20 @@ All 80 simulated leaders that are three times slower still hand over within 5 s,
 
 `benchmarks.slow_leader` ran with both rules at the same time, at load averages of 94 to 122. The old rule handed over in 2.7, 4.3, 6.5 and 10.3 s, and twice not within 15 s. The new one took 3.5, 3.9, 4.0, 4.5 and 7.0 s, and missed once.
 An earlier start of the new rule, at a load of 130, missed four of six. So neither meets 5 s on such a machine. The measured ratios of the means were 2.4 to 5.5, which leaves the new factor no margin in the worst case.
+
+## The rules in release 0.6
+
+A leader hands over to a follower that is at least twice as fast for 2 s, and logs `handing over to a faster replica` with the slow part.
+
+| Part | Measure | Least gain |
+|---|---|---|
+| Disk | One sync of the log | 4 ms |
+| Processor | About 10 ms of fixed work, with the time for which the process was stopped or its virtual machine preempted. Waits for a core count too, unless both replicas share their cores. | 6 ms |
+
+Every voter measures both each 1.5 s, until the log has been idle for 30 s. If a follower looks faster, they measure about ten times a second. The follower takes over once
+it has won 15 rounds, where a tie cancels half a win and a defeat all of them. It must not be 1.5 times slower in the other part.
+A handover delays the runs in progress by about 0.2 s, and repeats their scans. So while a hospital has runs, or within 0.5 s of a log entry, the follower must be 2.4 times as fast on average, for 3 s.
+A replica that has handed over, also for lack of a link to the hub, is no successor for 30 s, which doubles with each repetition up to an hour.
+
+A scan's duration depends on patients. So until the timeouts of its workers' tasks have passed, a hospital replica leaves out its CPU time and its waits for a core, and compares only
+its disk and the time for which it was stopped. A slower core, or one that other programs occupy, therefore shows only between runs.

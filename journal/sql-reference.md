@@ -56,6 +56,8 @@ A quantile of a range over 2^30 needs declared bounds.
 An entry of `[keys]`, `[bounds]` or `[parameters]` that the SQL does not use is refused. So is one that names both an output column
 and an input column with other values, as `total_cost` does in `SUM(total_cost / 1000) AS total_cost, AVG(total_cost)`.
 
+| Case | Here |
+|---|---|
 | Overflow, a failed cast, division by zero, NaN, infinity | NULL. No value in a row can raise an error. A literal infinity or NaN, as in `DATE 'infinity'`, is refused, and so is a literal or parameter that is no valid date |
 | A quoted fraction in arithmetic, as in `x + '0.5'` | Refused |
 | Texts in literals, keys and parameters | Converted to Unicode's form NFC, like imported texts |
@@ -71,3 +73,19 @@ and an input column with other values, as `total_cost` does in `SUM(total_cost /
 | One patient's sum, mean or variance of doubles | Each term is rounded to 11 digits of its range; past a range of 500,000, to 11 decimal places. NULL past 2e55. With `GROUP BY`, a variance keeps at least 5 digits. In a window or a correlated subquery, its terms are rounded to 18 digits of their range |
 | `median` and `quantile_cont` of decimals | Across patients or cells, a double with more decimal places. For one patient, truncated to the argument's places, where DuckDB's own rounding can differ by one unit |
 | Empty groups | Present in the result, but [not in aggregates over it](../docs/sql.md#over-the-cells). A noised count can be negative; a mean is NULL if its count is within its noise |
+
+## Rules for subqueries and joins in release 0.6
+
+- A scalar subquery must provably have at most one row: an aggregate, `LIMIT 1`, or a table that is
+  grouped by the columns that it is matched on.
+- A subquery that has a window, a set operation, `GROUP BY` on other columns or a `LIMIT` above 1,
+  or that is two levels down, can read only `patient_id` of the outer row.
+- The `ON` of an outer or anti join ties only the joined table to the patient, not the other tables to each other.
+- An aggregate in a subquery must read a column of the subquery's own tables, or none at all.
+- After a left join, group by the left table's `patient_id`. After a full join, use `USING` or
+  `COALESCE(a.patient_id, b.patient_id)`.
+- **Work is at most quadratic** in a patient's rows, in a dataset of one table. Two tables of visits can be joined, with any
+  number of tables that have one row per patient (`GROUP BY patient_id`, `ROW_NUMBER() = 1`,
+  `DISTINCT ON`) and subqueries that read one of the two. A third table of visits is refused:
+  aggregate in between, or use `EXISTS`. With [several tables](../docs/sql.md#several-tables), joins can have up to n⁴ row
+  combinations, and the next limit bounds each join.

@@ -37,3 +37,10 @@ loopback, with caches flushed before each; the median of 150, taking turns on a 
 The last was chosen for 0.1, and [later deleted](deferred-applies-and-tls-handles.md). The measured prototype read one record; `tls_records.py` makes one more call to find the end of the
 input. It depends on private names of pyOpenSSL, so the version has an upper bound, and `test_tls_records.py` covers
 split, large and modified records. Handshakes and certificate checks still use the public interface.
+
+## The frames in release 0.6
+
+A frame is a body length, a call id and a kind (4, 4 and 1 bytes), then the body. The kinds are hello, message, reply, interim reply, error,
+progress notice, ping and health check. The last two carry the digest of the caller's revocation list: the first 8 bytes, as a big-endian integer, of the SHA-256 of
+its serial numbers, sorted as text and joined by spaces. The reply has the node's list if that differs. A node ends a TLS handshake that offers the ALPN protocol
+`riverbend-unless-list-DIGEST` with the alert `no_application_protocol`, unless its list is another one and not empty.
