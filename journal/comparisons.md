@@ -72,4 +72,5 @@ For 6 hospitals of 10,000 patients without noise:
 | 20 to 40% | 4, 6 | 0.084 | 0.273 | 0.271 |
 | 13 to 51% | 2, 6 | 0 | 0.271 | 0.266 |
 
+If the effect correlates fully with the treated share, the random-effects mean covered 88.5% (difference) and 90.1% (ratio) in 1,200 trials, and now covers 94.2% and 95.9%. tau covers 92.6% and 94.4%.
 The weights remain those of the pooled intercept, so a hospital's effect is that of the patients whom those weights emphasize. A hospital with very different slopes still has a wide interval or none.

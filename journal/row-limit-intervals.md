@@ -126,6 +126,12 @@ in a network of 23 million patients now ends at 2.77 million, not below 2.1. SQL
 Two designs would narrow this, and were not built. A signed range of each clamped argument would bound its loss without the assumption, such as 20 years for each patient over a bound of 90.
 And the schema's `patient_row_limit` in the signed request would replace the 100,000 rows of a detected patient.
 
+## Detected clamping of a rate
+
+With 300 of 90,000 patients above a bound of 30 stays, 19% of a declared rate's intervals were finite at epsilon 0.5. A cut-off patient is now assumed to have at most 100,000 events, as she has at most that many rows.
+In 400 trials, all are finite and cover, but the median half width is 290 times the rate. So this is finite only in name, like a detected row cut-off without a histogram, and a notice names the remedies.
+A histogram could narrow it only for events that are known to be distinct stored rows, which the release does not say. That was not built.
+
 ## The quotient of two columns
 
 [No release makes it right](bugs/separately-bounded-columns.md), so a request whose limit would distort it is refused before any charge.

@@ -243,3 +243,29 @@ def test_rate_covers_undetected_clamping(cohort):
         assert table["low"] <= table["low_within_limits"]
         ratio = inference.estimate_rate_ratio(result, "events", "person_years", "sex", by=[])
         assert ratio["low"] < ratio["low_within_limits"] < ratio["high_within_limits"] < 2
+
+
+@pytest.fixture(scope="module")
+def detected_clamping_rate(cohort):
+    """The rate of visits per year, whose bound clamps 30 patients, and its unclamped value."""
+    sql = "SELECT count(*) AS stays, 5.0 AS years FROM visits GROUP BY patient_id"
+    rate = {"events": "stays", "person_years": "years"}
+    draft = load_draft(sql=sql, rate=rate, bounds={"stays": [0, 60]})
+    plan = compile_statistic(draft.statistic, cohort.schema)
+    partials = [prepare_statistic(plan, cohort).execute({})]
+    counts = combine_cutoff_counts(plan.release, partials, NOISELESS_EPSILON)
+    assert any(count.is_detected and count.cause == "clamping" for count in counts)
+    result = LocalResult(draft, add_partials(plan.release, partials, NOISELESS_EPSILON), {}, counts)
+    return inference.estimate_rate(result), count_visits(cohort) / 50_000
+
+
+def test_rate_with_detected_clamping_is_finite_and_covers(detected_clamping_rate):
+    table, expected = detected_clamping_rate
+    assert table["low"] <= table["high_within_limits"] < expected < table["high"] < math.inf
+    assert any("100,000 events" in notice for notice in table.notices)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no release bounds the excess")
+def test_rate_with_detected_clamping_has_a_narrow_interval(detected_clamping_rate):
+    table, expected = detected_clamping_rate
+    assert table["high"] < 3 * expected

@@ -65,3 +65,11 @@ def test_intervals_cover_under_noise(name):
 def test_an_invalid_formula_is_refused(family, formula, bounds, message):
     with pytest.raises(InvalidRequestError, match=message):
         compile_model(family, formula, bounds=bounds)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each stratum has a wide prior")
+def test_stated_errors_with_strata_are_near_the_actual_errors():
+    _, _, (stated_errors, actual_errors, _) = strata.measure_case(
+        "strata", "gaussian", 50_000, 12, 1
+    )
+    assert (stated_errors / actual_errors).mean() < 1.25

@@ -6,11 +6,14 @@ from typing import Any, Literal, NamedTuple
 
 from riverbend.inference.cells import Cell, NoisedTable, get_analysis, sum_column
 from riverbend.inference.intervals import Interval
-from riverbend.model.analyses import PERSON_YEARS, Rate
+from riverbend.model.analyses import EVENTS, PERSON_YEARS, Rate
+from riverbend.model.schema import MAX_PATIENT_ROW_COUNT
 
 QuotientKind = Literal["rate", "proportion", "odds"]
 # No patient is observed for longer.
 _MAX_PATIENT_YEARS = 125
+# The most that one patient is assumed to add to each total of a [rate].
+_MAX_PATIENT_TOTALS = {EVENTS: MAX_PATIENT_ROW_COUNT, PERSON_YEARS: _MAX_PATIENT_YEARS}
 
 
 class QuotientLoss(NamedTuple):
@@ -70,13 +73,13 @@ class ColumnLosses:
 
     def _bound_loss(self, cells: Sequence[Cell], name: str) -> float:
         loss = sum(self._losses.get((self._get_key(cell.row), name), 0) for cell in cells)
-        if name == PERSON_YEARS and isinstance(get_analysis(self._result), Rate):
+        if name in _MAX_PATIENT_TOTALS and isinstance(get_analysis(self._result), Rate):
             origin = cells[0].origins[name]
             component = origin.table.components[origin.measure.component_indexes[0]]
             counts = [item.high for item in self._result.cutoff_counts if name in item.columns]
             # A higher bound shows that the column has another unit.
-            if component.upper * 10.0**-component.scale <= _MAX_PATIENT_YEARS:
-                return min(loss, sum(counts) * _MAX_PATIENT_YEARS)
+            if component.upper * 10.0**-component.scale <= _MAX_PATIENT_TOTALS[name]:
+                return min(loss, sum(counts) * _MAX_PATIENT_TOTALS[name])
         return loss
 
     def bound_quotient(
@@ -91,6 +94,17 @@ class ColumnLosses:
             _compute_factor(self._bound_loss(cells, total), denominator),
             1 if kind == "proportion" else math.inf,
         )
+
+
+def list_event_loss_notices(result: NoisedTable) -> list[str]:
+    """Return what the interval of a [rate] assumes if [bounds] has detectably clamped events."""
+    counts = (item for item in result.cutoff_counts if item.cause == "clamping")
+    is_clamped = any(item.is_detected and EVENTS in item.columns for item in counts)
+    notice = (
+        f"The interval allows for {MAX_PATIENT_ROW_COUNT:,} events of each patient outside "
+        "[bounds]. To narrow it, widen [bounds], or limit the events in the SQL with least."
+    )
+    return [notice] if is_clamped and isinstance(get_analysis(result), Rate) else []
 
 
 def _compute_factor(loss: float, total: float) -> float:

@@ -27,7 +27,7 @@ from riverbend.inference.cells import (
 from riverbend.inference.declared_rates import bind_rate, list_product_columns
 from riverbend.inference.estimates import INTERVAL_NOTE, Z_95, Estimates
 from riverbend.inference.intervals import Interval
-from riverbend.inference.losses import ColumnLosses, QuotientKind
+from riverbend.inference.losses import ColumnLosses, QuotientKind, list_event_loss_notices
 from riverbend.inference.means import check_deviation, read_mean
 from riverbend.model.analyses import EVENTS, PERSON_YEARS, Rate
 from riverbend.system.errors import InvalidRequestError
@@ -90,6 +90,7 @@ def _add_limited_intervals(
         return table
     rows = [row | {f"{end}_within_limits": other[end] for end in ends} for row, other in pairs]
     notices = [*table.notices, _LIMITS_NOTICE, *result.caveats.loss_notices]
+    notices += list_event_loss_notices(result)
     return dataclasses.replace(table, rows=rows, notices=notices)
 
 
