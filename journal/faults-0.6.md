@@ -57,8 +57,33 @@ Each replica now times the work once at its start. The cause was inferred from t
 
 - **The backlog.** The largest hospital is the bottleneck without a fault too. A failover takes a third of its workers and 0.3 s of their time, and a new leader has no measured costs.
 - **New workers.** In a profile, 80% of a new worker's first tasks was emitting IR, only to find the cached object file. That is 0.29 s for 20 statistics, in each worker. A kernel refers to its compilers and its snapshot, so it cannot be stored as it is.
-- **Tiles after a power loss.** Every replica derives all segments in the same order, at 3.3 s each per core. On a saturated machine with 16 million rows, late loads raised that to 18 s, and 41 of 100 runs missed their deadline.
-  That trial had also lost the stored plans and selections, which a real reboot keeps. Replicas that start with different segments could serve divided runs after a third of the time. That was not built.
+
+## Tiles after a power loss
+
+Every replica derived all segments in the same order. With 150 million rows on three machines of 8 cores, 344 of 500 runs then missed their deadline of 30 s. The machines' CPU samples and the trace show these phases:
+
+| Seconds after the loss | Phase |
+|---|---|
+| 0 to 4.7 | The outage and the start of the nodes |
+| About 4 to 5 | Hashing the snapshot |
+| 5 to 15 | Eight derivations, which took about 5 s, and their padding at level 3. The cores were idle for half of it. |
+| 15 to 29 | Further derivations, for which the first rounds waited. The next rounds waited again, probably because the first had derived only their own columns. |
+
+Planning, mapping and filtered layouts were not visible beside these. Three rules now leave one derivation before the first answer, for up to about 22 segments on such machines:
+
+- While all live replicas are cold, they divide the segments as they do when memory is short. Each stored selection starts with its replica's range, so that range is derived before there is a leader.
+- A cold node that derives a segment for a run derives all its selected columns. It postpones other replicas' segments until 1 s without a round, by at most 10 s.
+- Runs wait up to 3 s for a replica that is still starting. A round for its segments would hold another replica for a further derivation.
+
+Whether a node is cold follows from its stored selection, the kept chunks' names and padded times. The padding is unchanged.
+
+| Not built | Why |
+|---|---|
+| Lower levels of padding that expire, or separate levels for filtered layouts | Each allows more late loads in a year. Level 3 also fits derivations that really take 5 s. |
+| Division while only some replicas are cold | Every run would wait for the cold one, where a hedge now moves it to a warm one. |
+| Division at a first load or for a new column | A leader would have to know, before it selects them, which chunks its replicas lack. |
+
+The phases above suggest about 17 s at full size, where the target is 9 s. That has not been measured. The padded derivation alone takes 10 s.
 
 ## A fit whose client is silent
 

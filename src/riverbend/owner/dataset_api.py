@@ -313,6 +313,7 @@ class DatasetApi:
             self._workers.memory_shares,
             self._workers.arrays.get_capacity(),
             ENGINE_VERSION,
+            self._workers.arrays.is_cold,
         )
 
     async def _read_chunk(self, _caller: Identity, call: tasks.ReadSnapshotChunk) -> bytes:

@@ -45,6 +45,8 @@ _PLANNING_INTERVAL_SECONDS, _PLANNING_TIMEOUT_SECONDS = 0.1, 2.0
 # This outlasts a compilation, without whose result no arrays are loaded ahead.
 _FIRST_PLANNING_SECONDS = 10.0
 _MAPPING_TIMEOUT_SECONDS = 10.0
+# Runs wait this long for the last replicas of a cold hospital, which is less than one derivation.
+_COLD_TIMEOUT_SECONDS, _COLD_POLL_SECONDS = 3.0, 0.05
 # The leader keeps this many of the most recently run statistics, and plans any other again.
 MAX_STATISTIC_COUNT = 4096
 # DuckDB executes a statistic for this long after most replicas have lacked its compiled code.
@@ -99,6 +101,8 @@ class ComputeDriver:
         # Each is set when the first planning of its statistic has ended.
         self._planning_events: dict[StatisticKey, asyncio.Event] = {}
         self._working_set = WorkingSet(workers.arrays.get_selected_groups)
+        # By CacheId of a cold snapshot, the time until which its runs wait for missing replicas.
+        self._cold_deadlines: dict[str, float] = {}
         self._published_ids: set[str] = set()
         self._preloader = Preloader(
             self._working_set, self._select_arrays, self._map_on_workers, self._refresh_replicas
@@ -166,13 +170,15 @@ class ComputeDriver:
         workers = self._workers
         replicas = dict.fromkeys(self._peers.list_replicas(), ReplicaResources())
         resources = self._snapshots.list_snapshot_ids(), workers.arrays.get_capacity()
-        replicas[""] = ReplicaResources(workers.worker_count * workers.is_ready(), *resources)
+        worker_count = workers.worker_count * workers.is_ready()
+        replicas[""] = ReplicaResources(worker_count, *resources, workers.arrays.is_cold)
         shares = {"": workers.memory_shares}
         for peer in self._peers.list_peers():
             if status := peer.status:
                 shares[peer.endpoint.address] = status.memory_shares
-                resources = status.snapshot_ids, status.array_capacity
-                replicas[peer.endpoint.address] = ReplicaResources(status.worker_count, *resources)
+                replicas[peer.endpoint.address] = ReplicaResources(
+                    status.worker_count, status.snapshot_ids, status.array_capacity, status.is_cold
+                )
         if replicas != (previous := self._working_set.replicas):
             self._working_set.replicas = replicas
             self._place_segments()
@@ -280,6 +286,7 @@ class ComputeDriver:
         fields = run.researcher, arrival_time, deadline, key.snapshot_id
         work = Work(task, *fields, parameters=encode(run.parameters))
         min_bytes = limits.min_memory_bytes
+        await self._wait_for_cold_replicas(key.cache_id)
         spare_seconds = deadline - arrival_time - self._scheduler.estimate_run_seconds(statistic)
         async with self._preloader.provide_memory(min_bytes, spare_seconds) as is_late:
             # The scheduler names the deadline that a late run needs.
@@ -290,6 +297,13 @@ class ComputeDriver:
             )
         self._last_run_time = self._loop.time()
         return candidate
+
+    async def _wait_for_cold_replicas(self, cache_id: str) -> None:
+        """A round for a missing replica's segments would hold another until it had derived them."""
+        while self._loop.time() < self._cold_deadlines.get(cache_id, -math.inf):
+            if self._working_set.has_all_replicas(cache_id):
+                return
+            await asyncio.sleep(_COLD_POLL_SECONDS)
 
     async def verify_integration(self, task: tasks.VerifyIntegration, researcher: str) -> None:
         """Raise unless a worker accepts the request and its approvals."""
@@ -389,6 +403,10 @@ class ComputeDriver:
         working_set, previous = self._working_set, self._working_set.selections
         current = {key: plan for key, plan in self._plans.items() if self._is_published(key)}
         working_set.place_segments((key.cache_id, plan.limits) for key, plan in current.items())
+        deadline = self._loop.time() + _COLD_TIMEOUT_SECONDS
+        self._cold_deadlines = {
+            key: self._cold_deadlines.get(key, deadline) for key in working_set.cold_ids
+        }
         self._placed_groups = {}
         for key, plan in current.items():
             self._placed_groups.setdefault(key.cache_id, set()).update(plan.limits.array_groups)

@@ -286,6 +286,8 @@ class PeerStatus(msgspec.Struct, frozen=True):
     memory_shares: tuple[int, ...] = ()
     array_capacity: ArrayCapacity = ArrayCapacity()
     engine_version: bytes = b""
+    # That of its ArrayCache.
+    is_cold: bool = False
 
 
 class GetPeerStatus(Call[PeerStatus], frozen=True):

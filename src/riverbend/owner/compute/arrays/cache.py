@@ -62,6 +62,8 @@ _SMALL_LOAD_SHARE = 1 / 4
 _RECOVERY_SHARE = 1 / 4
 # Those that no load has claimed are freed after this time.
 _RECOVERY_SECONDS, _RECOVERY_POLL_SECONDS = 30.0, 0.1
+# A cold node postpones the segments of other replicas for at most this time while it has rounds.
+_MAX_POSTPONEMENT_SECONDS = 10.0
 # Half of Linux's default vm.max_map_count.
 _MAX_CHUNK_COUNT = 32_000
 # A locked chunk takes two descriptors, and the node needs others for its connections and files.
@@ -86,6 +88,8 @@ class ArrayCache:
         self.on_eviction: Callable[[ChunkKey], None] = lambda _: None
         # Returns the memory that other programs leave to the workers and the chunks.
         self.measure_available_bytes: Callable[[], float] = lambda: math.inf
+        # True from a start with more segments to derive than cores, to the padded end of the last.
+        self.is_cold = True
         self.nominal_bytes = 0
         # The size of the loaded chunks, which is private.
         self.real_bytes = 0
@@ -185,7 +189,15 @@ class ArrayCache:
         keys = _list_keys(cache_id, segment_indexes, groups)
         self._last_segments = {key[:2] for key in keys}
         if missing := [key for key in keys if key not in self._loads]:
-            self._start_loads(self._add_chunks(missing))
+            loads = self._add_chunks(missing)
+            if self.is_cold:
+                # Otherwise the next plan would derive the same segments again.
+                indexes = dict.fromkeys(key[1] for key in missing)
+                others = _list_keys(cache_id, indexes, tuple(self.get_selected_groups(cache_id)))
+                other_loads = self._add_chunks([key for key in others if key not in self._loads])
+                self._omit_excess_loads(other_loads)
+                loads = dict(sorted((loads | other_loads).items()))
+            self._start_loads(loads)
             self._free_capacity(set(keys), may_evict_preferred=True)
         if task.filtered_layout_id:
             filtered_keys = _list_keys(cache_id, segment_indexes, (task.filtered_layout_id,))
@@ -303,6 +315,8 @@ class ArrayCache:
             for key in _list_keys(cache_id, preferred, tuple(own_groups)):
                 filtered[key] = own_groups[key[2]]
         self._kept_chunks.discard_unclaimed([*keys, *filtered])
+        missing = itertools.filterfalse(self._kept_chunks.has_unclaimed_chunk, keys)
+        self.is_cold &= len({key[:2] for key in missing}) > self._thread_count
         if filtered:
             self._filtered_recovery = asyncio.create_task(self._recover_filtered_chunks(filtered))
         asyncio.get_running_loop().call_later(
@@ -380,8 +394,7 @@ class ArrayCache:
                     loads = self._add_chunks([key for key in keys if key not in self._loads])
                     if may_evict:
                         self._free_capacity(keys, may_evict_preferred=False)
-                    while loads and self._is_over_capacity():
-                        self._evict_chunk(loads.popitem()[0])
+                    self._omit_excess_loads(loads)
                     self._start_loads(loads)
                     if pending := [self._loads[key] for key in keys if key in self._loads]:
                         await asyncio.wait(pending)
@@ -396,6 +409,22 @@ class ArrayCache:
             )
             lanes = (preload_segments(segments, is_preferred) for _ in range(self._thread_count))
             await asyncio.gather(*lanes)
+            if is_preferred and any(item.other_segments for item in self._selections.values()):
+                await self._wait_for_rounds()
+        self.is_cold = False
+
+    async def _wait_for_rounds(self) -> None:
+        """Leave a cold node's cores to the runs that have waited for its preferred segments."""
+        deadline = time.monotonic() + _MAX_POSTPONEMENT_SECONDS
+        while self.is_cold and not self.filtered_loader.is_at_rest():
+            if time.monotonic() >= deadline:
+                return
+            await asyncio.sleep(_RECOVERY_POLL_SECONDS)
+
+    def _omit_excess_loads(self, loads: dict[ChunkKey, Load]) -> None:
+        """Remove the last of loads, which have not started, until the chunks fit the capacity."""
+        while loads and self._is_over_capacity():
+            self._evict_chunk(loads.popitem()[0])
 
     async def _shrink_to_capacity(self) -> None:
         """Evict chunks and close them, in a time that follows from their nominal size."""

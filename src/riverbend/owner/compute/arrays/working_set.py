@@ -14,6 +14,7 @@ class ReplicaResources(NamedTuple):
     worker_count: int = 0
     snapshot_ids: frozenset[str] = frozenset()
     capacity: tasks.ArrayCapacity = tasks.ArrayCapacity()
+    is_cold: bool = False
 
 
 class _Arrays(NamedTuple):
@@ -22,7 +23,7 @@ class _Arrays(NamedTuple):
 
 
 class WorkingSet:
-    """A snapshot has a Placement only if some replica cannot hold all arrays that are read.
+    """A snapshot has a Placement only if some replica cannot hold all arrays, or all are cold.
 
     get_selected_groups gives a new leader the groups of the plans that it has not seen yet. Without
     them, its first plans would seem to fit every replica, and would displace the others' chunks.
@@ -33,6 +34,8 @@ class WorkingSet:
         # Of all members, in an order on which all leaders agree.
         self.replicas: Mapping[str, ReplicaResources] = {}
         self.placements: dict[str, Placement] = {}
+        # The snapshots of which no live replica has derived all tiles since its start.
+        self.cold_ids: set[str] = set()
         # By live replica.
         self.selections: dict[str, dict[str, tasks.ArraySelection]] = {}
         # By live replica that cannot hold its preferred chunks: their ratio to its capacity.
@@ -50,18 +53,25 @@ class WorkingSet:
         live = {name: item for name, item in self.replicas.items() if item.worker_count}
         fits = all(_compute_ratio(snapshots.values(), item) <= 1 for item in live.values())
         self.placements, self.selections, self._excess_ratios = {}, {}, {}
+        self.cold_ids = set()
         for cache_id, (segment_count, numbers) in snapshots.items():
             snapshot_id = tasks.get_snapshot_id(cache_id)
             holders = tuple(name for name, item in live.items() if snapshot_id in item.snapshot_ids)
-            placement = Placement(holders)
-            is_divided = not fits and len(holders) > 1 and segment_count >= len(self.replicas)
+            is_divisible = segment_count >= len(self.replicas) > 1
+            # With a core for each segment, a replica derives them all as fast as its range.
+            is_cold = all(live[x].is_cold and live[x].worker_count < segment_count for x in holders)
+            if is_cold and is_divisible:
+                self.cold_ids.add(cache_id)
+            is_divided = (is_cold or not fits) and is_divisible and len(holders) > 1
+            placement = Placement(holders if is_divided else tuple(self.replicas))
             if is_divided:
                 self.placements[cache_id] = placement
             for name in holders:
-                preferred, others = list(range(segment_count)), []
-                if is_divided:
-                    preferred = placement.list_segments(name, segment_count)
-                    others = placement.list_other_segments(name, segment_count)
+                preferred = placement.list_segments(name, segment_count)
+                others = placement.list_other_segments(name, segment_count)
+                if not is_divided:
+                    # A restarted replica loads in this order before there is a leader.
+                    preferred, others = preferred + others, []
                 selection = tasks.ArraySelection(tuple(sorted(numbers)), preferred, others)
                 self.selections.setdefault(name, {})[cache_id] = selection
         for name, selections in self.selections.items():
@@ -71,6 +81,10 @@ class WorkingSet:
             ]
             if (ratio := _compute_ratio(preferred_arrays, live[name])) > 1:
                 self._excess_ratios[name] = ratio
+
+    def has_all_replicas(self, cache_id: str) -> bool:
+        """Tell whether every member has workers and has verified a snapshot."""
+        return all(cache_id in self.selections.get(name, ()) for name in self.replicas)
 
     def count_min_parts(self, cache_id: str, limits: tasks.PlanLimits) -> int:
         """Return how many parts a plan's scan needs, which is 1 if its arrays stay in memory.
