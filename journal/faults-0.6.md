@@ -83,6 +83,9 @@ Whether a node is cold follows from its stored selection, the kept chunks' names
 | Division while only some replicas are cold | Every run would wait for the cold one, where a hedge now moves it to a warm one. |
 | Division at a first load or for a new column | A leader would have to know, before it selects them, which chunks its replicas lack. |
 
+On loopback, with 20 million rows in three segments, one worker for each node and three cores of a saturated machine, `benchmarks.burst --fault power-loss` gave a p99 of 43.7 s before and 15.3 s after.
+Each is one burst of 40 runs, and the machine's load was higher for the first. With three workers for each node, where no node is cold, it gave 20.6 and 19.2 s.
+
 The phases above suggest about 17 s at full size, where the target is 9 s. That has not been measured. The padded derivation alone takes 10 s.
 
 ## A fit whose client is silent
