@@ -116,7 +116,8 @@ def load_database(directory: Path, file_format: str) -> None:
 def check_segment(path: Path, index: int) -> tuple[int, ...]:
     """Return the checksums of one segment of the snapshot at path."""
     snapshot = open_snapshot(path)
-    batch = snapshot.create_row_reader(index)(0, snapshot.manifest.segments[index].patient_count)
+    patients = np.arange(snapshot.manifest.segments[index].patient_count)
+    batch = snapshot.create_row_reader(index)(patients)
     return compute_checksums(batch)
 
 

@@ -77,7 +77,11 @@ def test_row_limit_shortens_the_padding_of_the_examples_and_changes_nothing_else
         for first, second in zip(plan.aggregations, unlimited_plan.aggregations, strict=True):
             assert replace(first, max_pair_counts=second.max_pair_counts) == second, path
         assert plan.release == unlimited_plan.release, path
-        assert plan.duckdb_patient_seconds < unlimited_plan.duckdb_patient_seconds, path
+        # If a bucket takes longer than the largest patient, only her weight in it is smaller.
+        costs = [
+            (x.duckdb_patient_seconds, x.duckdb_weights[-1][1]) for x in (plan, unlimited_plan)
+        ]
+        assert costs[0] < costs[1], path
         assert not any(item.limits_stored_rows for item in plan.aggregations), path
 
 

@@ -1,14 +1,12 @@
 """Ways in which one patient could change a scan's time by more than padding covers."""
 
 import itertools
-import json
 import time
 from decimal import Decimal
 
 import pyarrow as pa
 import pytest
 
-from riverbend.engine.reference.executor import ReferenceStatistic
 from riverbend.engine.synthetic import generate_batches
 from riverbend.owner.compute.arrays.load_padding import LoadPadding
 from riverbend.query.limits import MAX_OWN_TEXT_COUNT
@@ -16,8 +14,8 @@ from riverbend.storage import own_texts
 from riverbend.storage.snapshot import open_snapshot
 from riverbend.storage.writer import write_snapshot
 from riverbend.system.errors import InvalidRequestError
-from tests.privacy.test_large_patients import PAIR_SQL, SCHEMA, compile_plan
-from tests.privacy.test_stored_row_limits import COSTLY_SQL, write_patients
+from tests.privacy.test_large_patients import SCHEMA
+from tests.privacy.test_stored_row_limits import write_patients
 
 
 def mark_uncovered(reason):
@@ -41,52 +39,6 @@ def test_writer_refuses_a_patient_with_more_codes_of_her_own(
     write_codes(MAX_OWN_TEXT_COUNT)
     with pytest.raises(InvalidRequestError, match=r"257 values of diagnosis_code .* 'A000000'"):
         write_codes(MAX_OWN_TEXT_COUNT + 1)
-
-
-@pytest.mark.parametrize("part_count", [2, 3, 7])
-@pytest.mark.parametrize(
-    ("sql", "row_counts"),
-    [(PAIR_SQL.format("avg"), [1500] * 12), (COSTLY_SQL, [10] * 3000)],
-    ids=["pairs", "functions"],
-)
-def test_patient_who_is_left_out_moves_at_most_her_limit_between_parts(
-    tmp_path, sql, row_counts, part_count
-):
-    plan, boundaries = compile_plan(sql), []
-    for counts in (row_counts, [*row_counts, 100_000]):
-        statistic = ReferenceStatistic(plan, write_patients(tmp_path, counts))
-        parts = [statistic.find_patients(index, part_count) for index in range(part_count)]
-        assert [index for part in parts for index in part] == list(range(len(counts)))
-        boundaries.append([part.start for part in parts])
-    moved_count = max(abs(first - second) for first, second in zip(*boundaries, strict=True))
-    assert moved_count * row_counts[0] <= plan.aggregations[0].max_unchecked_rows
-
-
-@mark_uncovered("DuckDB skips operators if no patient satisfies a condition")
-def test_one_patient_changes_only_her_own_rows_in_the_operators_of_duckdb(tmp_path, monkeypatch):
-    def count_rows(operators):
-        return sum(x["intermediate_rows"] + count_rows(x.get("children", ())) for x in operators)
-
-    def profile_statements(statistic, cursor, *arguments):
-        cursor.execute("SET enable_profiling = 'no_output'")
-        values = execute_statements(statistic, cursor, *arguments)
-        row_counts.append(count_rows(json.loads(cursor.get_profiling_information())["operator"]))
-        return values
-
-    execute_statements, row_counts = ReferenceStatistic._execute_statements, []
-    monkeypatch.setattr(ReferenceStatistic, "_execute_statements", profile_statements)
-    plan = compile_plan(
-        """SELECT count(*) FROM (SELECT patient_id FROM visits GROUP BY 1
-          HAVING count(DISTINCT total_cost::VARCHAR) > 0 AND max(age) >= 99)"""
-    )
-    for ages in ([50] * 10_000, [50] * 10_000 + [99]):
-        table = pa.Table.from_batches(generate_batches(SCHEMA, len(ages), 0))
-        columns = {"age": ages, "patient_id": [index // 10 for index in range(len(ages))]}
-        batch = pa.record_batch(table.to_pydict() | columns, table.schema)
-        snapshot = open_snapshot(tmp_path / write_snapshot([batch], SCHEMA, tmp_path))
-        ReferenceStatistic(plan, snapshot).execute({})
-    without_her, with_her = row_counts
-    assert abs(with_her - without_her) < 1000
 
 
 def test_one_patient_moves_no_other_between_segments(tmp_path):

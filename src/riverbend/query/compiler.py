@@ -37,7 +37,7 @@ from riverbend.model.schema import Schema
 from riverbend.model.statistic import Statistic, validate_statistic
 from riverbend.query import analyses, limits, regression
 from riverbend.query.analysis.costs import CostAnalysis
-from riverbend.query.analysis.duckdb_time import estimate_duckdb_seconds
+from riverbend.query.analysis.duckdb_time import estimate_duckdb_time
 from riverbend.query.analysis.identifier_uses import refuse_mixed_comparisons
 from riverbend.query.analysis.kernel_memory import KernelMemory, bound_duckdb_bytes
 from riverbend.query.analysis.noise_flow import NoiseFlow
@@ -160,14 +160,16 @@ def compile_statistic(statistic: Statistic, schema: Schema, limits_time: bool = 
     aggregations = [add_pair_counts(item, cardinalities, row_limit) for item in aggregations]
     inputs = cardinalities, compilation.inference, texts, schema
     duckdb_bytes = bound_duckdb_bytes(aggregations, min(row_count, row_limit))
+    duckdb_seconds, duckdb_weights = estimate_duckdb_time(*inputs, aggregations)
     plan = Plan(
         tuple(aggregations),
         renumber_columns(release),
         columns_read,
         cost_class,
         tuple(statistic.parameters.items()),
-        estimate_duckdb_seconds(*inputs, aggregations),
+        duckdb_seconds,
         duckdb_bytes,
+        duckdb_weights,
         memory.bound_wide_tables() if is_wide else patient_bytes,
         estimate_text_call_seconds(*inputs, aggregations),
     )

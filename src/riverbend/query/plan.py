@@ -173,6 +173,8 @@ class Plan(msgspec.Struct, frozen=True):
     # An estimate of the CPU time that one patient can add to a scan in DuckDB, and of her memory.
     duckdb_patient_seconds: float
     duckdb_bytes: int
+    # Ascending row counts, each with the share of a bucket's time that such a patient takes.
+    duckdb_weights: tuple[tuple[int, float], ...]
     # The most memory that a compiled scan needs for lookup tables, or None if that is too much.
     table_bytes: int | None
     # The most time of one call of any of its functions in DuckDB, on a stored code.

@@ -137,12 +137,12 @@ class Snapshot:
     ) -> Iterator["pyarrow.RecordBatch"]:
         """Yield the rows of each segment, as create_row_reader does."""
         for index, segment in enumerate(self.manifest.segments):
-            yield self.create_row_reader(index, column_names)(0, segment.patient_count)
+            yield self.create_row_reader(index, column_names)(np.arange(segment.patient_count))
 
     def create_row_reader(
         self, segment_index: int, column_names: Collection[str] | None = None
-    ) -> Callable[[int, int], "pyarrow.RecordBatch"]:
-        """Return a function that decodes the rows of a half-open range of a segment's patients.
+    ) -> Callable[[NDArray[np.intp]], "pyarrow.RecordBatch"]:
+        """Return a function that decodes the rows of a segment's patients with the given indexes.
 
         The rows have the privacy unit, column_names or else all columns, `_ordinal` and `_seed`.
         Identifiers are ranks: the privacy unit's in the snapshot, any other's within its patient.
@@ -154,19 +154,23 @@ class Snapshot:
         names = [item.name for item in self.schema.columns if item.name != unit]
         names = [name for name in names if column_names is None or name in column_names]
         codes = {name: segment.read_unsigned_codes(self.columns[name]) for name in names}
+        decoders = {x: _create_decoder(self.columns[x], self.schema.get_column(x)) for x in names}
+        offsets, seeds = segment.read_array("offsets"), segment.read_array("seeds")
 
-        def read_rows(first: int, end: int) -> "pyarrow.RecordBatch":
-            offsets = segment.read_array("offsets")[first : end + 1].astype(np.int64)
-            patients, arrays = np.repeat(np.arange(first, end), np.diff(offsets)), {}
+        def read_rows(indexes: NDArray[np.intp]) -> "pyarrow.RecordBatch":
+            starts = offsets[indexes].astype(np.int64)
+            row_counts = offsets[indexes + 1].astype(np.int64) - starts
+            ordinals = compute_ordinals(np.concatenate([[0], np.cumsum(row_counts)]))
+            rows = np.repeat(starts, row_counts) + ordinals.astype(np.int64)
+            patients, arrays = np.repeat(indexes, row_counts), {}
             for column in self.schema.columns:
                 if column.name == unit:
                     arrays[unit] = pyarrow.array(patients + first_patient)
                 elif column.name in codes:
-                    values = codes[column.name][offsets[0] : offsets[-1]].astype(np.int64)
-                    arrays[column.name] = _decode_codes(values, self.columns[column.name], column)
-            ordinals = compute_ordinals(offsets - offsets[0])
+                    values = codes[column.name][rows].astype(np.int64)
+                    arrays[column.name] = decoders[column.name](values)
             arrays["_ordinal"] = pyarrow.array(ordinals.astype(np.int64))
-            arrays["_seed"] = pyarrow.array(segment.read_array("seeds")[patients].astype(np.int64))
+            arrays["_seed"] = pyarrow.array(seeds[patients].astype(np.int64))
             return pyarrow.RecordBatch.from_pydict(arrays)
 
         return read_rows
@@ -183,16 +187,16 @@ def _add_items(target: dict[Any, Any], items: dict[Any, Any]) -> Callable[[], No
     return remove_items
 
 
-def _decode_codes(codes: NDArray[np.int64], stored: StoredColumn, column: Column) -> Any:
+def _create_decoder(stored: StoredColumn, column: Column) -> Callable[[NDArray[np.int64]], Any]:
     import pyarrow
 
     from riverbend.storage.arrow_columns import build_arrow_array
 
-    nulls = codes >= stored.value_count
+    count = stored.value_count
     if column.type == "text":
         dictionary = pyarrow.array(stored.dictionary, pyarrow.string())
-        return dictionary.take(pyarrow.array(codes, mask=nulls))
-    return build_arrow_array(column, codes + stored.minimum, nulls)
+        return lambda codes: dictionary.take(pyarrow.array(codes, mask=codes >= count))
+    return lambda codes: build_arrow_array(column, codes + stored.minimum, codes >= count)
 
 
 def read_manifest(path: str | os.PathLike[str]) -> tuple[str, Manifest]:

@@ -23,6 +23,7 @@ from riverbend.engine.reference.aggregation import (
     render_row_limit,
     render_sample,
 )
+from riverbend.engine.reference.buckets import split_by_index, split_by_seed
 from riverbend.model.relations import list_scans
 from riverbend.model.release import MAX_PATIENT_COUNT
 from riverbend.model.schema import Schema
@@ -51,7 +52,10 @@ class ReferenceStatistic:
         self._max_bytes = max(int(MAX_PATIENT_BYTES * memory_share), plan.duckdb_bytes)
         self.plan = plan
         self.snapshot = snapshot
-        self._has_cache = False
+        # Nothing verifies that copy, so a worker ignores it.
+        self._has_cache = snapshot.reads_files and get_cache_path(snapshot).exists()
+        # The number of patients in the temporary tables, or 0 with a cache file.
+        self._stored_count = 0
         # The columns that the plan reads, by the index of their table.
         self._column_names: dict[int, set[str]] = {}
         for scan in list_scans(*(aggregation.input for aggregation in plan.aggregations)):
@@ -60,7 +64,7 @@ class ReferenceStatistic:
     def execute(
         self, parameters: Parameters, part_index: int = 0, part_count: int = 1
     ) -> NDArray[np.int64]:
-        """Return the exact components over one of `part_count` ranges of patients."""
+        """Return the exact components over one of `part_count` parts of the patients."""
         return self.execute_patients(parameters, self.find_patients(part_index, part_count))
 
     def execute_batch(
@@ -69,16 +73,34 @@ class ReferenceStatistic:
         """Like execute for each of batch."""
         return [self.execute(parameters, part_index, part_count) for parameters in batch]
 
-    def find_patients(self, part_index: int, part_count: int) -> range:
-        """Return the indexes of one part's patients, who are in its list_part_segments."""
-        counts = [segment.patient_count for segment in self.snapshot.manifest.segments]
+    def find_patients(self, part_index: int, part_count: int) -> Sequence[int]:
+        """Return the ascending indexes of one part's patients, who are in its list_part_segments.
 
-        def find_first_patient(part: int) -> int:
+        A part has a fixed range of each segment's seeds, so no patient moves another between parts.
+        """
+        segments, first_patient, patients = self.snapshot.segments, 0, list[int]()
+        for index, segment in enumerate(segments):
+            count = segment.description.patient_count
             # Segments count as equal, so that no patient decides which of them a part reads.
-            index, remainder = divmod(part * len(counts), part_count)
-            return sum(counts[:index]) + (remainder and counts[index] * remainder // part_count)
+            first, end = (
+                min(max(part * len(segments) - index * part_count, 0), part_count)
+                for part in (part_index, part_index + 1)
+            )
+            if self._has_cache or end - first in (0, part_count):
+                first, end = (first_patient + count * x // part_count for x in (first, end))
+                patients += range(first, end)
+            else:
+                shares = self._read_seeds(index) * part_count >> SEED_BITS
+                patients += (
+                    first_patient + np.flatnonzero((first <= shares) & (shares < end))
+                ).tolist()
+            first_patient += count
+        return patients
 
-        return range(find_first_patient(part_index), find_first_patient(part_index + 1))
+    def _read_seeds(self, segment_index: int) -> NDArray[np.int64]:
+        table = self.snapshot.schema.list_tables()[min(self._column_names, default=0)]
+        segment = self.snapshot.get_table(table.table).segments[segment_index]
+        return segment.read_array("seeds").astype(np.int64)
 
     def execute_patients(
         self, parameters: Parameters, patients: Sequence[int]
@@ -87,10 +109,8 @@ class ReferenceStatistic:
         if not patients:
             return self._execute_without_rows(parameters)
         totals = np.zeros(self.plan.release.value_count, np.int64)
-        for cursor, chunk in self._open_cursors(range(patients[0], patients[-1] + 1)):
-            first, end = (bisect.bisect_left(patients, item) for item in (chunk.start, chunk.stop))
-            if first < end:
-                totals += self._execute_chunk(cursor, parameters, patients[first:end])
+        for cursor, bucket in self._open_cursors(patients):
+            totals += self._execute_chunk(cursor, parameters, bucket)
         return totals
 
     def _execute_without_rows(self, parameters: Parameters) -> NDArray[np.int64]:
@@ -152,17 +172,18 @@ class ReferenceStatistic:
         """Return the SQL of each table's rows of `patients`, without the `_patient` in left_out."""
         test = f"_patient >= {patients[0] << SEED_BITS} AND "
         test += f"_patient < {patients[-1] + 1 << SEED_BITS}"
-        if patients[-1] - patients[0] >= len(patients):
+        if patients[-1] - patients[0] >= len(patients) and len(patients) != self._stored_count:
             test += f" AND _patient >> {SEED_BITS} IN (SELECT unnest({list(patients)}))"
         if left_out:
             test += f" AND _patient NOT IN ({', '.join(left_out)})"
         return {index: f"(FROM stored_rows_{index} WHERE {test})" for index in self._column_names}
 
-    def _open_cursors(self, patients: range) -> Iterator[tuple["duckdb.DuckDBPyConnection", range]]:
-        """Yield cursors, each with a chunk of `patients` that its tables `stored_rows_N` hold."""
+    def _open_cursors(
+        self, patients: Sequence[int]
+    ) -> Iterator[tuple["duckdb.DuckDBPyConnection", list[int]]]:
+        """Yield cursors, each with a bucket of `patients` that its tables `stored_rows_N` hold."""
         cache_path, process_id = get_cache_path(self.snapshot), os.getpid()
-        # Nothing verifies that copy, so a worker ignores it.
-        has_cache = self._has_cache = self.snapshot.reads_files and cache_path.exists()
+        has_cache = self._has_cache
         database = (
             _open_cache_file(cache_path, process_id) if has_cache else _open_database(process_id)
         )
@@ -171,52 +192,54 @@ class ReferenceStatistic:
         with database.cursor() as cursor:
             if not has_cache:
                 _configure_database(cursor, f"{self._max_bytes}B")
-            for segment_index, first_patient, indexes in self._list_segment_ranges(patients):
+            for segment_index, first_patient, indexes in self._list_segment_patients(patients):
                 readers = {
                     index: tables[index].create_row_reader(segment_index, names)
                     for index, names in self._column_names.items()
                     if not has_cache
                 }
-                offsets = snapshot.segments[segment_index].read_array("offsets").astype(np.int64)
-                for first, end in self._split_patients(offsets, indexes):
+                for bucket in self._split_patients(segment_index, indexes):
                     for index, read_rows in readers.items():
                         sql = render_stored_rows(tables[index].schema, self._column_names[index])
-                        cursor.register("batch", read_rows(first, end))
+                        cursor.register("batch", read_rows(bucket))
                         cursor.execute(f"DROP TABLE IF EXISTS stored_rows_{index}")
                         cursor.execute(f"CREATE TEMP TABLE stored_rows_{index} AS {sql}")
-                    yield cursor, range(first_patient + first, first_patient + end)
+                    self._stored_count = 0 if has_cache else len(bucket)
+                    yield cursor, (first_patient + bucket).tolist()
 
-    def _list_segment_ranges(self, patients: range) -> Iterator[tuple[int, int, range]]:
+    def _list_segment_patients(
+        self, patients: Sequence[int]
+    ) -> Iterator[tuple[int, int, NDArray[np.intp]]]:
         """Yield each segment's index, its first patient, and its indexes of `patients`."""
         first_patient = 0
         for segment_index, segment in enumerate(self.snapshot.segments):
-            count = segment.description.patient_count
-            first, end = patients.start - first_patient, patients.stop - first_patient
-            if indexes := range(max(first, 0), min(end, count)):
-                yield segment_index, first_patient, indexes
-            first_patient += count
+            end_patient = first_patient + segment.description.patient_count
+            first, end = (bisect.bisect_left(patients, x) for x in (first_patient, end_patient))
+            if first < end:
+                yield segment_index, first_patient, np.array(patients[first:end]) - first_patient
+            first_patient = end_patient
 
     def _split_patients(
-        self, offsets: NDArray[np.int64], indexes: range
-    ) -> Iterator[tuple[int, int]]:
-        """Yield ranges of `indexes` within _max_bytes and _ROWS_PER_STATEMENT.
+        self, segment_index: int, indexes: NDArray[np.intp]
+    ) -> Iterator[NDArray[np.intp]]:
+        """Yield buckets of `indexes` within _max_bytes, _ROWS_PER_STATEMENT and the plan's time.
 
         DuckDB's memory limit omits some allocations, such as the values of a quantile.
         """
-        row_counts = np.diff(offsets).astype(np.float64)
-        shares = row_counts / (_ROWS_PER_STATEMENT * self._max_bytes / MAX_PATIENT_BYTES)
+        segment = self.snapshot.segments[segment_index]
+        row_counts = np.diff(segment.read_array("offsets"))[indexes].astype(np.float64)
+        weights = row_counts / (_ROWS_PER_STATEMENT * self._max_bytes / MAX_PATIENT_BYTES)
         for aggregation in self.plan.aggregations:
             byte_counts = np.polyval(
                 np.array(aggregation.byte_coefficients[::-1], float), row_counts
             )
-            shares = np.maximum(shares, np.minimum(byte_counts / self._max_bytes, 1))
-        totals = np.concatenate([[0], np.cumsum(shares)])
-        first = indexes.start
-        while first < indexes.stop:
-            end = int(np.searchsorted(totals, totals[first] + 1, "right")) - 1
-            end = min(max(end, first + 1), indexes.stop)
-            yield first, end
-            first = end
+            weights = np.maximum(weights, np.minimum(byte_counts / self._max_bytes, 1))
+        if self._has_cache:
+            # No worker reads the cache file, so its time needs no bound.
+            return (indexes[bucket] for bucket in split_by_index(weights))
+        time_weights = np.interp(row_counts, *np.transpose(self.plan.duckdb_weights))
+        seeds = self._read_seeds(segment_index)[indexes]
+        return (indexes[x] for x in split_by_seed(seeds, np.maximum(weights, time_weights)))
 
 
 def prepare_statistic(

@@ -1,5 +1,6 @@
 """Estimates the CPU time that one patient can add to a scan in DuckDB, which padding has to hide.
 
+She can change the time of her whole bucket (engine/reference/buckets.py), so that is counted.
 It changes no release. `python -m benchmarks.patient_time` compares it with measurements.
 """
 
@@ -31,7 +32,7 @@ from riverbend.query.rewriting import list_expressions
 
 # All times are in nanoseconds. Decoding and copying a stored row, and each of its columns:
 _READ_TIME, _COLUMN_TIME = 100, 30
-# She can add a chunk of patients. Each statement is then planned again, and returns its cells.
+# For each bucket, each statement is planned again, and returns its cells.
 _CHUNK_TIME, _STATEMENT_TIME, _VALUE_TIME = 7e6, 7e6, 15_000
 _OPERATOR_PLANNING_TIME, _FUNCTION_PLANNING_TIME, _NODE_PLANNING_TIME = 200_000, 800_000, 300_000
 _LITERAL_TIME = 20_000
@@ -41,20 +42,44 @@ _BOUND_TIME, _GROUP_TIME, _WINDOW_TIME, _FUNCTION_TIME, _NODE_TIME = 200, 100, 1
 _PAIR_TIME, _PAIR_NODE_TIME, _PAIR_AGGREGATE_TIME, _HELD_PAIR_TIME = 5, 2, 10, 100
 # DuckDB compiles a pattern when it binds, copies and starts an expression.
 _PATTERN_COMPILATION_COUNT = 4
+# A patient who takes more of a bucket's time has her own bucket.
+MAX_SHARED_WEIGHT = 1 / 8
+# If she overfills her bucket, it splits into more than this many with a probability below 1e-5.
+MAX_SPLIT_COUNT = 4
+# The rows of a bucket may take at least this many times its planning time.
+_MIN_CAPACITY_RATIO = 2
+# Times are convex between these and the row limits, so linear interpolation is an upper bound.
+_SAMPLED_ROW_COUNTS = 1, 128
 
 
-def estimate_duckdb_seconds(
+def estimate_duckdb_time(
     cardinalities: CardinalityAnalysis,
     inference: DomainInference,
     texts: TextLengthCheck,
     schema: Schema,
     aggregations: Sequence[Aggregation],
-) -> float:
-    """Return the time of the costliest patient whom schema admits."""
-    row_count = max(table.get_patient_row_limit() for table in schema.list_tables())
-    arguments = row_count, True, cardinalities, inference, texts, schema
-    times = (_DuckdbTime(item, *arguments).estimate_total_time() for item in aggregations)
-    return (_CHUNK_TIME + sum(times)) / 1e9
+) -> tuple[float, tuple[tuple[int, float], ...]]:
+    """Return a plan's duckdb_patient_seconds and duckdb_weights."""
+
+    def estimate_time(model: type[_DuckdbTime], row_count: int) -> float:
+        arguments = row_count, True, cardinalities, inference, texts, schema
+        times = (model(item, *arguments).estimate_total_time() for item in aggregations)
+        return _CHUNK_TIME + sum(times)
+
+    row_limit = max(table.get_patient_row_limit() for table in schema.list_tables())
+    row_counts = {*_SAMPLED_ROW_COUNTS, row_limit, *(x.max_unchecked_rows for x in aggregations)}
+    planning_time = estimate_time(_PlanningTime, 0)
+    row_times = {
+        count: max(estimate_time(_DuckdbTime, count) - planning_time, 0)
+        for count in sorted(row_counts)
+        if 0 < count <= row_limit
+    }
+    # Buckets are as large as they can be without exceeding the time of the largest patient.
+    own_time, split_time = planning_time + max(row_times.values()), MAX_SPLIT_COUNT * planning_time
+    max_weight = 1 + MAX_SHARED_WEIGHT
+    capacity = max(_MIN_CAPACITY_RATIO * planning_time, (own_time - split_time) / max_weight)
+    weights = tuple((count, time / capacity) for count, time in row_times.items())
+    return (split_time + max_weight * capacity) / 1e9, weights
 
 
 class _DuckdbTime(PatientTime):
@@ -110,6 +135,16 @@ class _DuckdbTime(PatientTime):
                 patterns = map(str, self._list_values(node.arguments[1]))
                 time += _PATTERN_COMPILATION_COUNT * max(map(estimate_compilation_time, patterns))
         return time + self._estimate_expression_time(part, row_count)
+
+
+class _PlanningTime(_DuckdbTime):
+    """The time of a bucket without patients, which includes the rows of constant tables."""
+
+    def _count_rows(self, relation: Relation) -> int:
+        return 0 if any(list_scans(relation)) else super()._count_rows(relation)
+
+    def _count_pairs(self, join: Join) -> int:
+        return 0 if any(list_scans(join)) else super()._count_pairs(join)
 
 
 def _sorts_values(aggregate: Aggregate) -> bool:
