@@ -124,7 +124,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Derived tables](derived-tables.md)
 - [The worst constructs of the dialect](engine-cliffs.md)
 - [The engine's second pass: the cost in a burst](engine-cost-in-a-burst.md)
-- [Compiled scans](compiled-scans.md), [the time that one patient adds to them](compiled-patient-time.md), and [making them the default](compiled-default.md), and [deleting the interpreter](deleting-the-interpreter.md)
+- [Compiled scans](compiled-scans.md), [the time that one patient adds to them](compiled-patient-time.md), and [making them the default](compiled-default.md), and [deleting the interpreter](deleting-the-interpreter.md), with [buckets of patients in DuckDB](duckdb-buckets.md)
 - [Executing plans](engine-execution.md)
 - [Kernels and operators within patients](engine-kernels.md)
 - [Snapshot layout, and the order of a patient's rows](engine-layout.md)

@@ -22,6 +22,8 @@ Imports no longer write projections, which also closes the channel of their bitm
 
 ## The p of DuckDB
 
+This model omitted the work that DuckDB skips on other patients. [Buckets](duckdb-buckets.md) correct that, and raise the figures below.
+
 The earlier estimate had a floor of 20 ms, and was only for very wide plans. A first model by operators was up to 4.7 times too low, since planning a statement takes 7 ms and more, and one patient can add a statement.
 The factors were then fitted by a linear program to 561 measurements of one patient with 512 or 16,384 rows, on a saturated Zen 5, and rounded. The median measurement is 0.44 of its estimate. No held-out set has been measured.
 Plans with an estimate of over 1 s were not in the fit. A searched join with 16,384 rows took 1.4 s, against an estimate of 4.3 s.
