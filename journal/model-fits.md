@@ -141,3 +141,16 @@ gives no estimate, and its `failure` says what to change. An effect on so few pa
   Tight clusters of events, or an upper bound far above the follow-up, can need more `rounds`.
 - If the time has an integer type, or the rounds prove that its values are whole, ties are handled by Efron's method. Give other tied times in a unit that makes them consecutive
   integers, such as `days // 90` for quarters.
+
+## Continuing a fit in release 0.6
+
+- If your client crashes, repeat the call. It continues the fit that you have not received, and no round is charged twice. The
+  client records the fit's id in its result directory before the first round, and an error names that id.
+- On another machine, or with a result directory that cannot be written, the call returns your latest fit with the same arguments,
+  unless a contributor has imported since it finished. Pass a new `fit_id` to pay for another.
+- With a `fit_id` that you have used, the call returns that fit, and pays only for the rounds that it lacks.
+- If a hospital misses a later round, at its deadline or through a restore of the hub, that round is run once more for it, and costs it no more. It is left out of the fit, with the rounds
+  that it has paid for, only if it misses that run too, or if its late answer is [reserved](../docs/guarantees.md#the-reserve).
+  A fit is [refused beforehand](../docs/researchers.md#when-a-hospital-cannot-pay) if a hospital's budget, caps or paced limit cannot pay for all rounds. A continued fit leaves such a hospital out as
+  `cannot_finish` before it pays more, and is refused only if none can pay.
+- If a hospital imports during a fit, only the later rounds enter the estimate.
