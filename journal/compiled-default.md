@@ -114,3 +114,25 @@ So a fault test's first run missed its deadline of 6 s at both hospitals. These 
 | **Niceness 8** | 2.4 to 3.7 | 0.1 to 0.2 |
 
 A replica still has six times a worker's weight. [The table at full size](time-table-0.6-compiled.md) precedes this change.
+
+## The bound on one patient's time in release 0.6
+
+[Padding](../docs/privacy.md#answer-time) hides p, the most CPU time that one patient adds to a run. The emitter counts each instruction's cycles at its loops' largest trip counts,
+for a core of 2.5 GHz that reads 10 GB/s. Code is *variable* if values decide how often it runs, and otherwise *fixed* by the tile's height.
+
+| Step | Why one patient adds no more | Share of p |
+|---|---|---|
+| Light tiles | Under the [secret order](../docs/memory.md#tiles), she changes two tiles of her class of heights in one segment. One may be new. In the other, the fixed code grows by at most 1/8, and the variable code may go from none to all. Work on single lanes, such as `exp` or a queued row, only moves with the other patients. | One tile, 1/8 of the fixed and all variable code of another, and one lane |
+| Blocks | She may add one call of the kernel, and be the only one to need some of its code. No row decides how often the scan returns to Python. | 1 µs, and 3 ns for each instruction |
+| Heavy tiles | A patient with over 384 rows is in a [pool](../docs/memory.md#tiles). Its **capacity** is `patient_row_limit` steps, plus 1/32 of the rows of all its patients but the highest. The kernel skips no step, and scans empty ones up to the capacity. The worker then spins until it has used their counted time, or until the run's limit. | 1/32 of the highest tile, if that is larger |
+| Tiles of a costly plan | If that shortens a delay of over 1 s, or 3 s for light tiles, or if the kernel would need over 128 MiB, a kernel with one lane takes each patient by herself, unpadded. Her time is bounded by `patient_row_limit` and by the plan's limits on rows and pairs. | That time, if it is larger |
+| Binding | Each step on a private dictionary spins until it has used the time of the largest dictionary below the next power of 2. Caches evict by those sizes too. Tables that read no parameter are made when the statistic is planned. | None |
+| Results | Every total is written before the scan, and read after it. | None |
+
+p depends on the instruction set. A worker refuses a scan if its own p exceeds the one that the leader pads for.
+An interrupt comes within one block of its limit, so she can move it by that much. With one lane, a block has at least 32 patients.
+
+A core that is s times slower multiplies p by s: a pool that outlasts its spin still executes the instructions of its capacity, and binding measures the core's speed first.
+The counts are no bound for a dictionary of long texts.
+`tests/engine/compiled/test_patient_time.py` compares them with the instructions that kernels execute on neighbouring datasets.
+The [journal](compiled-default.md) has the measured times.

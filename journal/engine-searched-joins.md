@@ -42,3 +42,18 @@ others. A rewrite to counts for each left row was the alternative, but it keeps 
 For `vascular_events_after_infection`, p fell from 60 to 0.66 ms, and the margin from 2.5 s to 36 ms. A patient of 16,384 rows added 0.23 to 0.29 ms.
 
 Sums over pairs within a patient still list them. `regr_slope` over a self-join has p = 0.5 s, and a patient of 1,500 rows took 0.05 to 0.08 s. Expanding its polynomials into range sums was not tried.
+
+## Which joins are searched in release 0.6
+
+A join is searched if both of these hold:
+
+- Across its sides it has only equalities, comparisons of one key such as `b.admit_date - a.admit_date BETWEEN 1 AND 30`,
+  and one more test: `<>` for counts and sums, or any comparison for `EXISTS`.
+- No pair itself is read. That is so in `EXISTS`, in a count of distinct patients or visits, and in a subquery or a
+  `GROUP BY` on one side with counts, sums, extremes, flags or the first row of the other.
+
+An aggregate across patients keeps only `max_rows_per_patient` pairs of each patient. The engine finds those by search, and the plan is padded like a linear one although its class is
+`enumerated_pairs`, if both of these hold:
+
+- Across its sides, the join has only equalities and comparisons of the `order_column`, of which one may be `<>`.
+- Nothing has to be tested on every pair: no aggregate has a `FILTER`, a nullable value or a value to clamp, and every possible key is declared.

@@ -87,3 +87,35 @@ although nine workers had the memory. That run's log was not kept, but a later r
 
 Now only a failure on a replica's first worker counts against the replica. Treating the refusal as a lost attempt was rejected, since that marks the
 peer as down and makes the others load its segments.
+
+## The bounds and shares in release 0.6
+
+A run that failed for lack of memory would reveal, without noise or a debit, that some patient has many rows.
+So a worker's memory is bounded whatever a patient's rows:
+
+| Part | Bound | Past it |
+|---|---|---|
+| A compiled scan | 4 GiB, for the largest possible patient and dictionaries of up to 100,000 texts | DuckDB executes the statistic, on any data |
+| DuckDB | 4 GiB, and 512 MiB for intermediate results | Fewer patients in each statement |
+| One patient in DuckDB | The same | [She is left out](../docs/sql.md#patient-logic) |
+
+Whether a patient is left out depends only on her own rows and on the SQL, so the sensitivity is
+unchanged. No statistic in `examples/` leaves out a patient with up to 4,096 rows. Both bounds are computed
+from the plan, with factors that `tests/query/test_sql_memory.py` checks against resident memory.
+
+An import admits 250,000 texts in a column, and the share that a plan needs covers the lookup tables of that many. A join with up to 400
+constant rows has tables for each row, so the widest need over 8 GiB, and run only if `worker_count` leaves the first worker that much.
+
+A node gives its workers seven eighths of the machine's memory, or of its control group's limit, but, beyond 384 MiB each, no more than other programs leave available when a job starts. Up to a quarter of that, and at least 384 MiB each, is
+divided equally, and the rest raises the first workers to 8 GiB. The first gets any remainder. `ulimit -v` and `-d` lower a worker's share. With less than 8 GiB, the statements of
+DuckDB shrink in proportion. [Arrays](../docs/memory.md#capacity) take part of that memory by their nominal size, and return it to a plan that needs it.
+
+A plan runs only on workers whose share holds the largest possible patient: 0.2 to 0.4 GiB for ordinary statistics, 0.6 GiB for them in DuckDB, 2 to 4 GiB for pairs, and up to 6 GiB for pairs in DuckDB.
+From 7.3 GiB on, a node's default worker count leaves one worker that much; a smaller node has at most two workers.
+If there is none, the run is `failed` and uncharged before any row is read, and the leader logs the memory that it needs.
+
+Before a scan reads a row, its worker allocates and writes the memory that the kernels can need for the largest patient whom
+the schema admits. The scan then uses those pages, so a
+lack of memory fails a run whether or not that patient exists.
+The reservation does not cover DuckDB or the texts that a function builds, so give each node on a shared machine a control group,
+such as systemd's `MemoryMax`, and limit the other programs too.
