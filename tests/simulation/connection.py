@@ -28,7 +28,7 @@ class SimulatedConnection:
         self._simulation = client.simulation
         self.creation_time = server.time()
         self._gateway_end = server.accept_connection(self, identity)
-        self._futures, self._interim_handlers = {}, {}
+        self._futures, self._interim_handlers, self._reply_callbacks = {}, {}, {}
         # By call id: the interim replies that were sent and have not arrived, and the replies that
         # have overtaken one of those.
         self._sent_bodies = collections.defaultdict(list)
@@ -60,6 +60,17 @@ class SimulatedConnection:
         self._interim_handlers[self._last_call_id] = on_interim
         self._client.call_soon(self._send_call, self._last_call_id, body)
         return future
+
+    def set_reply_callback(self, reply, callback):
+        self._reply_callbacks[reply] = callback
+        reply.add_done_callback(self._run_reply_callback)
+
+    def _run_reply_callback(self, reply):
+        if callback := self._reply_callbacks.pop(reply, None):
+            callback(reply)
+
+    def flush(self):
+        """An iteration of the simulated event loop takes no time."""
 
     def reply(self, call_id, body):
         self._server.call_soon(self._send_reply, call_id, body)
@@ -155,3 +166,4 @@ class SimulatedConnection:
             future.set_exception(type(reply)(str(reply)))
         else:
             future.set_result(reply)
+        self._run_reply_callback(future)

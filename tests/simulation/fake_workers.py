@@ -54,6 +54,9 @@ class FakeWorker:
             if not reply.done():
                 reply.set_exception(UnavailableError("the worker exited"))
 
+    def set_reply_callback(self, reply, callback):
+        reply.add_done_callback(callback)
+
     def flush(self):
         pass
 

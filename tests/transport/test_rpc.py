@@ -58,6 +58,25 @@ def test_frames_survive_any_split_and_an_oversized_one_is_skipped(chunk_size):
     assert b"the message has 101 bytes, and the limit is 100" in output
 
 
+@pytest.mark.parametrize("kind", [rpc.FrameKind.REPLY, rpc.FrameKind.ERROR])
+def test_reply_callback_runs_once_and_before_the_next_event_loop_iteration(kind):
+    async def check():
+        near, far = socket.socketpair()
+        with far:
+            connection, done_replies = await sockets.attach_socket(near), []
+            answered, unanswered = connection.call(b"a"), connection.call(b"b")
+            for reply in (answered, unanswered):
+                connection.set_reply_callback(reply, done_replies.append)
+            body = rpc.encode_error(InvalidRequestError("refused"))
+            connection.data_received(HELLO + build_frame(1, kind, body))
+            assert done_replies == [answered] and answered.done()
+            connection.close()
+            await asyncio.wait([answered, unanswered])
+            assert done_replies == [answered, unanswered]
+
+    asyncio.run(check())
+
+
 def test_another_wire_version_is_refused_by_name():
     async def call():
         near, far = socket.socketpair()

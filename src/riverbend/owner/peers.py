@@ -89,9 +89,13 @@ class Peers:
 
     def send_call(self, address: str, body: bytes) -> "asyncio.Future[bytes]":
         """Return the future of a peer's encoded reply."""
+        return self.get_endpoint(address).send_call(body)
+
+    def get_endpoint(self, address: str) -> Endpoint:
+        """Return a peer's endpoint, or raise UnavailableError if address is not a member."""
         if address not in self._peers:
             raise UnavailableError(f"{address} is no longer a member")
-        return self._peers[address].endpoint.send_call(body)
+        return self._peers[address].endpoint
 
     def discard_status(self, address: str) -> None:
         """Count a peer as down until it answers the next status call."""

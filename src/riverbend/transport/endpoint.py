@@ -12,7 +12,7 @@ from riverbend.system.errors import RiverbendError, UnavailableError
 from riverbend.system.futures import discard_outcome
 from riverbend.system.timers import Timer
 from riverbend.transport.identity import Credentials
-from riverbend.transport.rpc import Connection, InterimHandler
+from riverbend.transport.rpc import Connection, InterimHandler, ReplyCallback
 from riverbend.transport.sockets import dial
 from riverbend.transport.tls import HandshakeDeclinedError
 
@@ -185,6 +185,15 @@ class Endpoint:
         if self._connection and not self._connection.is_closed:
             return self._connection.call(body, on_interim)
         return asyncio.ensure_future(self._dial_and_call(body, on_interim))
+
+    def send_urgent_call(self, body: bytes, callback: ReplyCallback) -> None:
+        """Like send_call, but neither the write nor callback waits for an event loop iteration."""
+        reply = self.send_call(body)
+        if self._connection and not self._connection.is_closed:
+            self._connection.set_reply_callback(reply, callback)
+            self._connection.flush()
+        else:
+            reply.add_done_callback(callback)
 
     async def call(self, call: Call[Reply], timeout_seconds: float) -> Reply:
         """Make one attempt at a call."""

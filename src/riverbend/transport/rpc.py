@@ -58,6 +58,8 @@ class FrameKind(enum.IntEnum):
 
 # Gets the body of each interim reply to one call.
 InterimHandler = Callable[[bytes], None]
+# Gets the future of one call when that is done.
+ReplyCallback = Callable[["asyncio.Future[bytes]"], None]
 
 
 class _Hello(msgspec.Struct):
@@ -140,6 +142,7 @@ class Connection(asyncio.Protocol):
         self._drained: asyncio.Future[None] | None = None
         self._calls: dict[int, asyncio.Future[bytes]] = {}
         self._interim_handlers: dict[int, InterimHandler] = {}
+        self._reply_callbacks: dict[asyncio.Future[bytes], ReplyCallback] = {}
         self._last_call_id = 0
         self._last_progress_time = 0.0
         self.close_error: RiverbendError = UnavailableError("the connection was closed")
@@ -194,6 +197,18 @@ class Connection(asyncio.Protocol):
         if on_interim and not self.is_closed:
             self._interim_handlers[self._last_call_id] = on_interim
         return future
+
+    def set_reply_callback(self, reply: "asyncio.Future[bytes]", callback: ReplyCallback) -> None:
+        """Call callback once when reply is done: synchronously if its frame is read here.
+
+        A done callback would wait for the event loop's next iteration, which is long under load.
+        """
+        self._reply_callbacks[reply] = callback
+        reply.add_done_callback(self._run_reply_callback)
+
+    def _run_reply_callback(self, reply: "asyncio.Future[bytes]") -> None:
+        if callback := self._reply_callbacks.pop(reply, None):
+            callback(reply)
 
     def ping(self, body: bytes = b"", checks_health: bool = False) -> "asyncio.Future[bytes]":
         """Queue a ping, and return the future of its reply."""
@@ -389,7 +404,8 @@ class Connection(asyncio.Protocol):
 
     def _finish_call(self, call_id: int, body: bytes, error: RiverbendError | None) -> None:
         self._interim_handlers.pop(call_id, None)
-        complete_future(self._calls.pop(call_id), body, error)
+        complete_future(reply := self._calls.pop(call_id), body, error)
+        self._run_reply_callback(reply)
 
     def _handle_frame(self, call_id: int, kind: int, body: bytes) -> None:
         try:

@@ -43,6 +43,9 @@ class Worker:
     def __init__(self, durations):
         self._durations, self._end_time = iter(durations), 0.0
 
+    def set_reply_callback(self, reply, callback):
+        reply.add_done_callback(callback)
+
     def flush(self):
         pass
 

@@ -200,7 +200,11 @@ class WorkerSupervisor:
         try:
             if replies:
                 result = self._send_after_loads(worker_index, tasks.Assignment(task, b""), loads)
-                result.add_done_callback(functools.partial(_divide_reply, task, replies))
+                callback = functools.partial(_divide_reply, task, replies)
+                if process := self._processes.get(worker_index):
+                    process.connection.set_reply_callback(result, callback)
+                else:
+                    result.add_done_callback(callback)
         except RiverbendError as error:
             for reply in replies:
                 reply.set_exception(error)

@@ -108,15 +108,17 @@ def _split_requests(
     counts = [len(item.part_indexes) or 1 for item in requests]
     heap = [(-durations[i], i) for i, item in enumerate(requests) if not item.part_indexes]
     heapq.heapify(heap)
+    setup_seconds = [item.get_setup_seconds() for item in requests]
+    shares = [item.get_part_share(count) for item, count in zip(requests, counts, strict=True)]
     spare_count = max_total - sum(counts)
     while heap and -heap[0][0] > min_seconds:
         negated_seconds, index = heapq.heappop(heap)
         request, count = requests[index], counts[index]
-        if -negated_seconds < request.get_setup_seconds():
+        if -negated_seconds < setup_seconds[index]:
             continue
-        share = request.get_part_share(count)
         for new_count in range(count + 1, min(request.max_part_count, count + spare_count) + 1):
-            if (new_share := request.get_part_share(new_count)) < share:
+            if (new_share := request.get_part_share(new_count)) < shares[index]:
+                shares[index] = new_share
                 counts[index], spare_count = new_count, spare_count - (new_count - count)
                 heapq.heappush(heap, (-durations[index] * new_share, index))
                 break
@@ -162,10 +164,17 @@ def _assign_parts(
         for share, segments in _describe_parts(request, counts[index], segment_count):
             seconds, best = durations[index] * share + setup_seconds, (math.inf, 0.0, 0, 0.0)
             start, stop = segments.start, segments.stop
-            for i in request.worker_indexes:
-                load, total = loads[i] + seconds, shift + max(shifts[i][start:stop] or [0.0])
-                cost = max(load, max_load) + delay_ratio * max(total, max_shift)
-                best = min(best, (cost, load + delay_ratio * total, i, total))
+            min_delay, own_delay = delay_ratio * max_shift, delay_ratio * shift
+            for i in sorted(request.worker_indexes, key=loads.__getitem__):
+                load = loads[i] + seconds
+                end = load if load > max_load else max_load
+                # This lower bound rises with the load, so no later worker is better either.
+                if (end + min_delay, load + own_delay) > best:
+                    break
+                total = shift + max(shifts[i][start:stop] or [0.0])
+                cost = end + (delay_ratio * total if total > max_shift else min_delay)
+                if (choice := (cost, load + delay_ratio * total, i, total)) < best:
+                    best = choice
             _, _, worker, total = best
             assigned[index].append(worker)
             for segment in segments:

@@ -146,15 +146,14 @@ class RoundDispatcher:
             result.add_done_callback(functools.partial(self._finish_local_round, started))
             return
         try:
-            reply = self._peers.send_call(name, encode(started.call))
+            # The replica is idle from its reply until the next round arrives.
+            callback = functools.partial(self._finish_remote_round, started)
+            self._peers.get_endpoint(name).send_urgent_call(encode(started.call), callback)
         except RiverbendError as error:
             self._loop.call_soon(self._finish_round, started, error)
-        else:
-            reply.add_done_callback(
-                lambda _: self._finish_round(
-                    started, _read_outcome(started.call.decode_reply, reply)
-                )
-            )
+
+    def _finish_remote_round(self, ended: Round, reply: "asyncio.Future[bytes]") -> None:
+        self._finish_round(ended, _read_outcome(ended.call.decode_reply, reply))
 
     def _finish_local_round(self, ended: Round, result: "asyncio.Future[RoundResult]") -> None:
         is_lost = result.cancelled()
