@@ -50,6 +50,28 @@ Two changes have no figure of their own. Only a run's first part and its sealing
 | Smaller stakes on a replica that often overruns | No gain over 18 histories of 55 bursts. |
 | A pool's capacity is noised once for each snapshot, and left out of p | Equal waits: 146 against 150 ms. The longer spin costs what the lower p gains. |
 
+## The time between two rounds
+
+These are medians in ms for the largest hospital's rounds in a backlog, from one full-size trace on noisy hosts. The trace has no times of single workers.
+
+| Replica | Rounds | Runs | A worker's CPU time | Its elapsed time | The last worker | Padding | Until the next round |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| A follower | 45 | 31 | 82 | 114 | 175 | 65 | 100 |
+| The other follower | 70 | 53 | 119 | 121 | 160 | 66 | 87 |
+| The leader | 49 | 18 | 78 | 118 | 196 | 69 | 49 |
+
+The first guess for the last column was sealing and the forming of a round. But sealing takes under 1 ms a run, on eight workers, and forming a round took 5 ms.
+The leader's trace often has no step for 30 to 100 ms, so the iterations of its event loop are probably that long. A follower's reply waited for one iteration to be read, one for its future's callback, and one for the write of the next round.
+
+| Change | Gain |
+|---|---|
+| The iteration that reads a round's reply also writes the next round | From 51 to 12 ms between a reply and the next call, for two connections whose caller has iterations of 20 ms. It is not yet measured in a burst. |
+| The iteration that reads a worker's reply divides it among its scans | Two of about eleven iterations in a round of the leader's own replica, by count. |
+| The assignment visits workers by load, and stops at a lower bound | The scheduler's CPU time in a modelled burst of 400 runs fell from 141 to 122 ms, with equal waits. |
+
+A profile of real workers, on two segments, showed no large cost for each part: scans took 65% of their tasks' time, building replies and sealing 18%, checks 8%, and binding 6%. So the workers are unchanged.
+A follower still idles while the leader is within an iteration. An interim reply at the padded end would let the leader form the next round during the sealing, and was not tried.
+
 ## The year
 
 The savings had got both a burst's deposits and that day's accrual. They now get the larger of the two, and a lone run's deposit is less than half as large, so that a day with one burst spends about what accrues.
