@@ -122,7 +122,7 @@ def check_values(
     indexes = range(len(items) if uses_engine else 0)
     by_size = sorted(indexes, key=lambda index: -sizes[items[index][0]])
     sample = {*{items[index][1].request_id: index for index in by_size}.values()}
-    sample.update(range(min(reference_count, len(items))))
+    sample.update([index for index in range(len(items)) if index not in sample][:reference_count])
     groups = [(items[index][0], True, [index]) for index in sample]
     by_hospital = itertools.groupby(
         sorted(indexes, key=lambda x: items[x][0]), lambda x: items[x][0]

@@ -191,7 +191,7 @@ def test_omop_burst_counts_the_rows_of_scanned_tables(tmp_path):
         for table_name in ("drug_exposure", "measurement")
     )
     assert f": {10 * row_count:,} rows read; CPU ns per row: workers " in output
-    assert "checked 20 of 20 partials (1 by DuckDB)" in output
+    assert "checked 20 of 20 partials (2 by DuckDB)" in output
 
 
 def test_burst_over_imported_files_ends_with_its_incomplete_runs_and_ledgers(tmp_path):
