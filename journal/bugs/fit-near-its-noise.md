@@ -45,7 +45,15 @@ An independent model tester of estimates fitted `event ~ age + marker` with a co
 **Cost.** Beside a term near its noise, an uncorrelated one's interval grew from 0.016 to 0.023, since the noised correlation is not 0. Of 400 such fits, 212 gave an estimate in place of 179, and each term covered at least 93%.
 At epsilon 6 the intervals grew by about 1%. The last rule was rejected, since one rare level would widen every other term several times.
 
-**Open.** Such terms still cover about 90%, where only one fit in six gives an estimate. `test_terms_that_correlate_with_one_near_its_noise` has the fix's test and that expected failure.
+**A larger share.** The intercept still covered as little as 92%. The share is now four times the squared correlation, between the correlation and 1. Five rules were compared on four datasets, and these then on new ones, with 839 and 903 estimates of 4,000 fits.
+
+| Share | Intercept | Age | Marker | Width for age |
+|---|--:|--:|--:|--:|
+| The correlation | 91.9% and 94.5% | 93.8% and 95.0% | 95.0% and 95.9% | 0.144 and 0.131 |
+| Twice the correlation | 95.0% and 96.0% | 96.4% and 97.1% | 95.0% and 95.9% | 0.224 and 0.185 |
+| Four times its square, which was chosen, on the first | 94.3% | 96.1% | 95.0% | 0.222 |
+
+The square leaves correlations up to 0.25 as they were. At 0.5, intervals grew by up to a third, although they had covered. `test_terms_that_correlate_with_one_near_its_noise` tests the coverage.
 
 **Test.** `test_linear_model_whose_information_is_near_its_noise` in `tests/inference/test_model_coverage.py`, and
 `test_level_with_hidden_events_has_an_infinite_limit` in `tests/inference/test_regression.py`.

@@ -5,6 +5,7 @@ import pandas
 import pytest
 
 from benchmarks.models import ReferenceSums, compile_model, fit_pooled
+from riverbend.inference.variances import share_factors
 from riverbend.model.design import build_design
 from tests.inference.test_regression import HUGE_EPSILON, run_fit
 
@@ -126,18 +127,13 @@ def correlated_term_coverage():
     return measure_least_coverage(estimates, expected)
 
 
-@pytest.mark.parametrize(
-    "minimum",
-    [
-        0.8,
-        pytest.param(
-            0.95,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are biased"),
-        ),
-    ],
-)
-def test_terms_that_correlate_with_one_near_its_noise(correlated_term_coverage, minimum):
-    assert correlated_term_coverage >= minimum
+def test_terms_that_correlate_with_one_near_its_noise(correlated_term_coverage):
+    assert correlated_term_coverage >= 0.9
+
+
+def test_only_a_correlated_term_gets_the_full_factor_of_one_near_its_noise():
+    inverse = np.array([[1, -0.8, 0], [-0.8, 1, 0], [0, 0, 1]])
+    assert share_factors(np.array([6.0, 1, 1]), inverse).tolist() == [6, 6, 1]
 
 
 def test_cox_model_of_one_year_in_years(random):

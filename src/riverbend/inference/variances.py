@@ -12,6 +12,8 @@ from riverbend.model.design import Sum
 
 # A fit has converged if noise leaves each coefficient's variance this relative error at most.
 MAX_INFORMATION_ERROR = 0.35
+# From this noised correlation on, a coefficient gets another's whole factor in share_factors.
+_FULL_SHARE_CORRELATION = 0.5
 
 
 def estimate_dispersion(pooled: PooledRounds, information: Array, step: Array) -> float:
@@ -103,5 +105,6 @@ def share_factors(factors: Array, inverse: Array) -> Array:
     """
     deviations = np.sqrt(np.diag(inverse))
     correlations = np.abs(inverse) / np.outer(deviations, deviations)
-    shared: Array = 1 + (correlations * (factors - 1)).max(1)
+    shares = np.clip((correlations / _FULL_SHARE_CORRELATION) ** 2, correlations, 1)
+    shared: Array = 1 + (shares * (factors - 1)).max(1)
     return shared
