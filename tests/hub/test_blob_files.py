@@ -48,7 +48,7 @@ def test_a_backup_gets_the_chunks_of_its_last_pass_and_a_restore_keeps_later_one
     extents = []
     for content in (b"first", b"second"):
         extents.append(append_item(files, content))
-        backup._copy_blobs(tmp_path / "blobs", tmp_path)
+        backup._copy_blobs(tmp_path / "blobs", tmp_path, ())
     files.erase_items(7, extents)
     extents.append(append_item(files, b"third"))
     backup._install_blobs(tmp_path, tmp_path / "blobs", None)

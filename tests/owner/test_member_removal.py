@@ -122,7 +122,9 @@ def test_an_import_counts_the_copies_again_after_a_concurrent_removal(monkeypatc
     members = [Member(name, f"{name}:1", f"{name}:2") for name in "abcde"]
     replica, snapshots, peers = mock.AsyncMock(members=members), mock.AsyncMock(), mock.AsyncMock()
     replica.get_file_quorum = lambda: FileQuorum({m.name for m in members}, 5 - len(members))
-    snapshots.get_manifest = lambda _: mock.Mock(schema=entry.schema, tables=(), segments=())
+    snapshots.get_manifest = lambda _: mock.Mock(
+        schema=entry.schema, tables=(), segments=(), source_row_counts={}
+    )
     snapshots.list_snapshot_ids, snapshots.pin_snapshot = lambda: {entry.snapshot_id}, mock.Mock()
     peers.list_peers = lambda: [
         mock.Mock(

@@ -8,9 +8,10 @@ no scan waits for one, or runs beside one.
 import asyncio
 import contextlib
 import math
+import socket
 import time
-from collections.abc import Iterator, Sequence
-from typing import TYPE_CHECKING, NamedTuple
+from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Sequence
+from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
@@ -24,10 +25,8 @@ from riverbend.storage.checksums import CheckedRange
 from riverbend.storage.sealed_chunks import SealedChunk, close_unused_chunks
 from riverbend.storage.tiles.chunks import fill_chunks
 from riverbend.storage.tiles.filtered_layouts import FilteredLayout
+from riverbend.system.errors import RiverbendError
 from riverbend.system.futures import call_in_daemon_thread
-
-if TYPE_CHECKING:
-    from riverbend.owner.compute.arrays.cache import ArrayCache
 
 # No derivation starts for this long after a round's padded end, or the start of a load.
 IDLE_SECONDS = 1.0
@@ -59,11 +58,42 @@ def _count_load_bytes(batch: _Batch) -> int:
     return _PROCESS_BYTES + _LAYOUT_BYTES * len(batch) + _SIZE_FACTOR * byte_count
 
 
+class ChunkCache(Protocol):
+    """The part of ArrayCache that a FilteredLoader uses."""
+
+    start_tile_writer: Callable[[], Awaitable[socket.socket]]
+
+    def has_selection(self, cache_id: str) -> bool:
+        """See ArrayCache."""
+
+    def is_loaded(self, key: ChunkKey) -> bool:
+        """See ArrayCache."""
+
+    def is_loading(self) -> bool:
+        """See ArrayCache."""
+
+    def list_filtered_keys(self) -> list[ChunkKey]:
+        """See ArrayCache."""
+
+    def count_spare_capacity(self) -> tuple[int, int]:
+        """See ArrayCache."""
+
+    def add_filtered_chunks(
+        self,
+        chunks: Mapping[ChunkKey, tuple[ArrayGroup, SealedChunk]],
+        kept_keys: Collection[ChunkKey],
+    ) -> None:
+        """See ArrayCache."""
+
+    def report_failure(self, snapshot_id: str, cause: Exception) -> RiverbendError:
+        """See ArrayCache."""
+
+
 class FilteredLoader:
     """The chunks are in cache, which evicts them before any other. padding is that of its loads."""
 
     def __init__(
-        self, cache: "ArrayCache", snapshots: SnapshotStore, padding: LoadPadding, core_count: int
+        self, cache: ChunkCache, snapshots: SnapshotStore, padding: LoadPadding, core_count: int
     ) -> None:
         self._cache, self._snapshots, self._padding = cache, snapshots, padding
         self._core_count = core_count
