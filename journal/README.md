@@ -223,6 +223,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 - [Where the time goes in release 0.5](time-table-0.5.md)
 - [Where the time goes on separate machines, early in 0.6](time-table-0.6.md)
 - [Where the time goes on separate machines, with compiled scans and rounds](time-table-0.6-compiled.md)
+- [Where the time goes on separate machines, with filtered layouts](time-table-0.6-filtered.md)
 - [The baselines, and how the benchmarks measure](baseline.md)
 - [The traffic of Burst](burst-workload.md)
 - [Comparing with 0.1 on separate machines](comparison-on-separate-machines.md)

@@ -196,3 +196,29 @@ and 0.9 GB on 8.
 target is 0.5 s. `retry_after_seconds` was within a factor of two of the true time for 85 to 91% of them, and 85 to 89% were admitted at their first retry.
 
 With 200 unread results of 9 MB, `python -m benchmarks.hub_resources` shows a node's private memory at 99 MB for one connection, and 296 MB for 200.
+
+## Release 0.5 on one machine, from imported files
+
+On a virtual machine with 32 AMD EPYC cores, the last of these commands ran three times for each of two sets of statistics at commit d4ba669e, with default settings, so without [`shares_cores`](../docs/privacy.md#shared-cores).
+The first edits a disposable checkout to add patients with thousands of rows, and the second exports the rows to Parquet files and imports them.
+
+    benchmarks/prepare_comparison.sh . benchmarks/unseen
+    python -m benchmarks.imported_data DATA --seed 29
+    python -m benchmarks.burst --from-files --data-directory DATA --seed 29 --bursts 2 \
+        --traffic-seed 411 412 --epsilon 0.005 0.05 --check none --request-directory benchmarks/evaluation
+
+Every run was complete. Each cell has the two bursts of one start.
+
+| Statistics | Start | p50, s | p99, s |
+|---|--:|---|---|
+| `benchmarks/evaluation` | 1 | 17.1, 18.2 | 23.8, 21.3 |
+| | 2 | 15.7, 21.8 | 20.8, 25.3 |
+| | 3 | 15.8, 15.4 | 19.7, 18.4 |
+| `benchmarks/validation`, 20 statistics that no tuning had seen then | 1 | 7.2, 7.4 | 9.4, 9.3 |
+| | 2 | 7.1, 7.8 | 9.5, 10.3 |
+| | 3 | 6.3, 5.8 | 8.4, 7.5 |
+
+The last start had `--check all`, which confirmed all 12,050 partials. [The journal](cost-of-corrections.md) has other starts, and compares earlier commits.
+A burst of the first set takes 550 to 730 CPU s and keeps all cores busy, so a machine that is a fifth slower can miss the deadline of 30 s. The whole cluster needs about 108 GB of memory, and its data 45 GB of disk.
+
+On generated data with other seeds, three starts of the first set at commit 55ee2779 also completed every run. Their six bursts took 440 to 900 CPU s, with a p99 of 14.8 to 30.1 s, so the slowest only just completed.

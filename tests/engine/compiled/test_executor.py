@@ -9,8 +9,10 @@ import numpy as np
 import pytest
 
 from benchmarks.engine import draw_parameters
+from benchmarks.mixed import COSTLY_REQUEST
 from benchmarks.models import compile_model
 from riverbend.engine.compiled import passes
+from riverbend.engine.compiled.executor import compile_plan
 from riverbend.engine.compiled.morsels import Morsel, list_morsels
 from riverbend.engine.compiled.scalars import tabulation
 from riverbend.engine.reference import executor as reference
@@ -323,3 +325,9 @@ def test_an_error_for_one_text_does_not_fail_the_run(tmp_path, monkeypatch):
     np.testing.assert_array_equal(
         compile_here(compile_sql(sql), {}, snapshot).execute({}), expected
     )
+
+
+def test_the_first_estimate_for_pairs_on_a_small_snapshot_leaves_time_for_the_margin(tmp_path):
+    snapshot = write_rows(generate_rows(0), tmp_path)
+    plan = compile_sql(COSTLY_REQUEST["sql"], bounds=COSTLY_REQUEST["bounds"])
+    assert 0.1 <= compile_plan(plan, {}, snapshot).estimate_segment_seconds({}) < 2

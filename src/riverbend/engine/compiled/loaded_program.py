@@ -20,6 +20,7 @@ from riverbend.engine.compiled.toolchain import LoadedCode
 from riverbend.query.plan import Plan
 from riverbend.query.render.expression_sql import Parameters
 from riverbend.storage.snapshot import Snapshot
+from riverbend.storage.thresholds import is_small_snapshot
 from riverbend.storage.tiles.heavy_region import HeavyCapacity
 from riverbend.storage.tiles.tile_set import LANE_COUNT
 
@@ -27,6 +28,9 @@ from riverbend.storage.tiles.tile_set import LANE_COUNT
 # first share of the time, and code that values can skip takes the second share of its count.
 _INDEX_SHARE, _VARIABLE_SHARE, _STEP_SECONDS, _FITTED_CYCLE_SECONDS = 0.27, 0.26, 3.4e-9, 7.3e-11
 _SEGMENT_STEP_COUNT, _HEAVY_STEP_COUNT = 1 << 18, 2000
+# A small snapshot, whose class its loads show anyway, takes this share of a segment's time. A guess
+# below the duration is kept, since it costs no deadline and covers the time outside the kernels.
+_SMALL_SHARE, _SHORT_SECONDS = 1 / 16, 0.1
 _DriverType = ctypes.CFUNCTYPE(*[ctypes.c_int64] * 6)
 
 
@@ -70,7 +74,7 @@ class LoadedProgram:
         return _INDEX_SHARE if partition.layout.index_column else 1
 
     def estimate_segment_seconds(self, parameters: Parameters, row_share: float = 0) -> float:
-        """Return a guess of one run's CPU time on a full segment. It reads nothing private.
+        """Return a guess of one run's CPU time on one segment. It reads nothing private.
 
         A row_share above 0 replaces guess_row_share.
         """
@@ -78,6 +82,8 @@ class LoadedProgram:
         cycles = kernel.fixed_cycles + _VARIABLE_SHARE * kernel.variable_cycles
         cycles *= LANE_COUNT / kernel.lane_count / kernel.max_step_count
         light_seconds = _SEGMENT_STEP_COUNT * (_STEP_SECONDS + cycles * _FITTED_CYCLE_SECONDS)
+        if is_small_snapshot(self.snapshot.manifest):
+            light_seconds = max(_SMALL_SHARE * light_seconds, min(light_seconds, _SHORT_SECONDS))
         segment_count = max(len(self.snapshot.segments), 1)
         capacity = HeavyCapacity(share * _HEAVY_STEP_COUNT * segment_count, 0)
         return share * light_seconds + self.count_heavy_seconds(capacity) / segment_count
