@@ -6,6 +6,7 @@ entry; [performance](../docs/performance.md) has the current ones.
 ## Privacy and answers
 
 - [Scan rounds](scan-rounds.md), and [why they hide one patient's time](scan-rounds-argument.md)
+- [Balanced rounds](balanced-rounds.md)
 - [One bound on timing evidence for each dataset](timing-evidence.md)
 - [What one patient's time includes](patient-time.md)
 - [Regression in noised rounds](model-fits.md)

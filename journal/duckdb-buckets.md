@@ -15,7 +15,7 @@ It assumes nothing about which work DuckDB skips. A **bucket** is a set of patie
 3. A patient with a weight above 1/8 has her own bucket. She changes no other, and adds the planning time F and the time of her rows.
 4. Any other bucket is the shortest prefix of seeds with a total weight of at most 1. She changes only the weights of her own prefixes, and so only one bucket, which may split.
 5. The buckets that replace it have a weight of at most 9/8. Both the old and the new ones take between 0 and their estimate, so she changes the time by at most 4F + 9/8 C, if there are at most four.
-6. A fifth needs patients with a weight above 7/8 to share three more bits with her. No weight exceeds 1/8, so Chernoff's bound for uniform seeds is exp(-8 KL(7/8, 1/8)), or 8.5e-6. Each further bucket adds F, which is at most 0.16 p.
+6. A fifth needs patients with a weight above 7/8 to share three more bits with her. No weight exceeds 1/8, so Chernoff's bound for uniform seeds is exp(-8 KL(7/8, 1/8)), or 8.5e-6. That is not shown for a bucket that a part's boundary cuts, which happens unless the part count is a power of 2. Each further bucket adds F, which is at most 0.16 p.
 
 So p is 4F + 9/8 C, and C is large enough that this covers step 3 too.
 

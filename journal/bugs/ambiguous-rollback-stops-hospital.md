@@ -20,4 +20,5 @@ Its proof concerns the rollback, but it has seen neither generation, so it also 
 The hospital had lost three settled debits, and went on. Disks and messages are equal in both histories, so no rule serves both, and the budget comes first.
 
 **A proof that looked like a repetition.** The same test took the hub's image while the prover was syncing after a first rollback. That image already calls the prover's copy lost, so its proof of the second rollback was ignored, as in 0.5.
-Such a proof now counts against a generation whose predecessor the prover knows. Counting it against all unknown ones stopped an intact hospital in a random history. `test_a_proof_counts_although_the_image_has_an_earlier_one` and `test_the_proof_of_an_earlier_rollback_stops_a_hospital_that_lost_debits` have both histories.
+Such a proof now counts if the prover knows a generation in which its copy was already lost, since only then can it have synced. Counting every one stopped an intact hospital in a random history.
+Counting it only against a generation whose predecessor the prover knows missed a power loss of the hub after the rollback, as a review showed. `test_a_proof_counts_although_the_image_has_an_earlier_one` and `test_the_proof_of_an_earlier_rollback_stops_a_hospital_that_lost_debits` have both histories.

@@ -138,7 +138,8 @@ def test_the_proof_of_an_earlier_rollback_stops_a_hospital_that_lost_debits():
         assert scenario.get_budget().needs_confirmation
 
 
-def test_a_proof_counts_although_the_image_has_an_earlier_one():
+@pytest.mark.parametrize("has_power_loss", [False, True])
+def test_a_proof_counts_although_the_image_has_an_earlier_one(has_power_loss):
     def send_call(connection, call_id, body, send=SimulatedConnection._send_call):
         if not (body and connection._identity.group == prover and is_report(body)):
             send(connection, call_id, body)
@@ -154,6 +155,16 @@ def test_a_proof_counts_although_the_image_has_an_earlier_one():
             images = {group: deployment.create_backup(group) for group in (OWNER, "hub")}
         simulation.run_for(40)
         scenario.run_task(scenario.workload.set_policy(prover, {"escrow_allowance": 2}))
+        for replica in scenario.list_replicas(prover):
+            replica.pause()
         lose_debits(scenario, images)
-        simulation.run_for(15)
+        replicas = [*scenario.list_replicas("hub"), *scenario.list_replicas(OWNER)] * has_power_loss
+        for replica in replicas:
+            replica.lose_power()
+        for replica in replicas:
+            replica.start()
+        simulation.run_for(20)
+        for replica in scenario.list_replicas(prover):
+            replica.resume()
+        simulation.run_for(40)
         assert scenario.get_budget().needs_confirmation

@@ -5,9 +5,11 @@ from unittest import mock
 
 import pytest
 
+from riverbend.hub.state.prices import PriceTable
 from riverbend.owner.compute import tasks
 from tests.simulation.fake_workers import FakeWorker
 from tests.simulation.fakes import SNAPSHOT_IDS
+from tests.simulation.injection import inject_bug, replace_result
 from tests.simulation.network_campaign import check_convergence, wait_until
 from tests.simulation.network_scenario import DATASET, OWNER, has_envelope, open_scenario
 from tests.simulation.test_blob_scenarios import delay_reference
@@ -77,7 +79,19 @@ def check_researcher_cap(scenario):
     assert answers == {"delivered", "researcher_cap"}
 
 
+def check_budget_race(scenario):
+    """The hub holds no ballot, so runs that exceed the budget together reach the hospital's log."""
+    scenario.set_policy(accountant="basic", budget=3 * scenario.workload.epsilon)
+    with inject_bug(replace_result(PriceTable, "fits_plainly", True)):
+        run_ids = [scenario.submit_run() for _ in range(20)]
+        scenario.simulation.run_for(10)
+    admitted_ids = [run_id for run_id in run_ids if run_id in scenario.checker.hub.answers]
+    answers = list(map(scenario.wait_for_answer, admitted_ids))
+    assert answers.count("delivered") == 3 and set(answers) == {"delivered", "budget_exhausted"}
+
+
 SCENARIOS_BY_PATH = {
+    "candidate dropped: budget_exhausted": check_budget_race,
     "answer researcher_cap": check_researcher_cap,
     "candidate dropped: restored": check_import_during_recomputation,
     "candidate dropped: revoked": check_revocation_before_hold,

@@ -208,7 +208,12 @@ class Connection(asyncio.Protocol):
 
     def _run_reply_callback(self, reply: "asyncio.Future[bytes]") -> None:
         if callback := self._reply_callbacks.pop(reply, None):
-            callback(reply)
+            try:
+                callback(reply)
+            except Exception as error:
+                # As for a future's own callbacks, the connection's other calls are not affected.
+                context = {"message": "a reply's callback failed", "exception": error}
+                reply.get_loop().call_exception_handler(context)
 
     def ping(self, body: bytes = b"", checks_health: bool = False) -> "asyncio.Future[bytes]":
         """Queue a ping, and return the future of its reply."""

@@ -1,6 +1,5 @@
 """The end of a generation, known losses, and what the hub refuses until hospitals have synced."""
 
-import itertools
 from collections.abc import Callable, Iterable
 
 from riverbend.hub.state.commands import Admission, MergeNetworkRecords
@@ -21,6 +20,8 @@ from riverbend.transport.identity import Identity, RevocationList
 _MAX_UNVERIFIED_NUMBER = 2**53
 # With an owner's name, the setting of the last generation in which it has set assumes_no_loss.
 _ASSUMPTION_PREFIX = "assumption_generation/"
+# With an owner's name, that of the last generation before its copy became lost.
+_LOSS_PREFIX = "generation_before_loss/"
 
 
 class Generations:
@@ -124,11 +125,23 @@ class Generations:
 
     def lose_copy(self, owner: str, keeps_session: bool = False) -> None:
         """Note that the hub's copy of owner's ledger may lack records that it has acknowledged."""
+        record = self._owners.records.get(owner)
+        if not record or record.copy_state != "lost":
+            generations = self._owners.get_network_records().generations
+            earlier = [generation for generation in generations if generation != self.current]
+            self._store.set_setting(_LOSS_PREFIX + owner, earlier[-1] if earlier else 0)
         self._owners.set_copy_state(owner, "lost")
         if not keeps_session:
             # The owner has chosen how to sync by the state that its session showed.
             self._owners.end_session(owner)
             self._on_owner_change(owner)
+
+    def _may_have_synced(self, owner: str, known_generations: list[int]) -> bool:
+        """Tell whether an unsynced owner knows a generation in which its copy was already lost."""
+        generations = self._owners.get_network_records().generations
+        if (previous := self._store.get_setting(_LOSS_PREFIX + owner)) in generations:
+            generations = generations[generations.index(previous) + 1 :]
+        return not (self._owners.is_synced(owner) or set(generations).isdisjoint(known_generations))
 
     def expect_owners(self, names: Iterable[str]) -> None:
         """Await the hospitals of a returned request. Just after an upgrade, none has a roster."""
@@ -164,12 +177,9 @@ class Generations:
             self.report_double_losses(holder, command.generations)
             for name in sorted(lost_names):
                 self.lose_copy(name, keeps_session=name == holder)
-        elif command.is_history_lost and not owners.is_synced(holder):
-            # An image that was taken during its last sync already calls its copy lost. A return to
-            # that image began a generation whose predecessor it knows.
-            pairs = itertools.pairwise(owners.get_network_records().generations)
-            unrelated = [later for earlier, later in pairs if earlier not in command.generations]
-            self.report_double_losses(holder, [*command.generations, *unrelated])
+        elif command.is_history_lost and self._may_have_synced(holder, command.generations):
+            # An image that was taken during its last sync already calls its copy lost.
+            self.report_double_losses(holder, command.generations)
         for name in sorted(command.roster.keys() & owners.records.keys()):
             owners.add_origins(name, command.roster[name])
         unverified = [
